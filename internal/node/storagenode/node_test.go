@@ -298,3 +298,27 @@ func TestStatusPageEscapesTextAndChecksHost(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusPageAnswersWhileNoCoordinatorDoes(t *testing.T) {
+	t.Parallel()
+	node := nodetest.NewNetwork(t, 9).InitNode(t)
+	config, err := storagenode.LoadConfig(node.DataDirectory)
+	testcheck.RequireNoError(t, err)
+	config.StatusAddress = nodetest.FindFreeAddress(t)
+	testcheck.RequireNoError(t, storagenode.SaveConfig(node.DataDirectory, config))
+	node.Start(t, storagenode.Options{})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+config.StatusAddress+"/status.json", nil)
+	testcheck.RequireNoError(t, err)
+	request.Close = true
+	var response *http.Response
+	// Every call of a coordinator waits for the state's lock.
+	node.Network.AccessState(func(*nodetest.State) {
+		response, err = new(http.Transport).RoundTrip(request) //nolint:bodyclose // It is closed below.
+	})
+	testcheck.RequireNoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	testcheck.RequireNoError(t, errors.Join(err, response.Body.Close()))
+	if !strings.Contains(string(body), `"network_error"`) {
+		t.Errorf("status is %s, expected a network_error", body)
+	}
+}

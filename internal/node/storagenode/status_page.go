@@ -11,11 +11,15 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/acceptretry"
 )
 
 const (
-	statusPageTimeout = 30 * time.Second
-	statusPageHeader  = `<!doctype html>
+	// networkStatusTimeout covers all coordinators, and is below the default scrape timeout of Prometheus.
+	networkStatusTimeout = 8 * time.Second
+	statusPageTimeout    = 30 * time.Second
+	statusPageHeader     = `<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
@@ -39,7 +43,9 @@ td { overflow-wrap: anywhere }
 // serveStatusPage serves the read-only status page until ctx ends.
 func (n *node) serveStatusPage(ctx context.Context, listener net.Listener) error {
 	getStatus := func(request *http.Request) Status {
-		return n.buildStatus(request.Context(), n.session.Load(), n.takeSnapshot(), true)
+		ctx, cancel := context.WithTimeout(request.Context(), networkStatusTimeout)
+		defer cancel()
+		return n.buildStatus(ctx, n.session.Load(), n.takeSnapshot(), true)
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
@@ -59,7 +65,7 @@ func (n *node) serveStatusPage(ctx context.Context, listener net.Listener) error
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(acceptretry.Listener{Listener: listener}); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the status page: %w", err)
 	}
 	return nil
