@@ -52,6 +52,7 @@ var pauseSettings = map[string]settings.Setting[bool]{
 	"audit":      settings.AuditPaused,
 	"gc":         settings.GCPaused,
 	"accounting": settings.AccountingPaused,
+	"lifecycle":  settings.LifecyclePaused,
 }
 
 func (collector *Collector) collectControl(ctx context.Context, output sink) {

@@ -127,6 +127,9 @@ func (change *Change) addDurabilityHazards(before, after settings.Values) {
 	if isSubnetRuleUsable && !settings.PlacementDistinctSubnets.Get(after) {
 		change.addHazard("one subnet could hold every piece of a segment")
 	}
+	if settings.PlacementRetainedCaps.Get(after) != settings.PlacementRetainedCaps.Get(before) {
+		change.addHazard("the cluster sets %s, which defines the health of every segment", settings.PlacementRetainedCaps.GetName())
+	}
 	names := slices.Concat(
 		listLoweredSettings(before, after,
 			settings.RepairThreshold, settings.RepairUrgentThreshold, settings.RepairBackgroundThreshold),

@@ -38,6 +38,7 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 		"reputation.vetting_passes=1":            false,
 		"reputation.vetting_period=1h":           false,
 		"placement.region_cap=80":                false,
+		"placement.retained_caps=80,80":          false,
 		"placement.owner_cap=80":                 false,
 		"placement.distinct_subnets=false":       false,
 		"accounting.price_per_tb_download=1.00":  false,
