@@ -218,7 +218,7 @@ func (entry *commitEntry) listResentSlots(result *repairpb.SegmentResult) (resen
 		return nil, err
 	}
 	for _, replacement := range entry.replacements {
-		if replacement.Target == replacement.Slot.Alias {
+		if replacement.Target == replacement.Alias {
 			slots = append(slots, replacement.Slot)
 		}
 	}
