@@ -17,9 +17,11 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/backuppb"
 )
 
 const (
@@ -65,6 +67,8 @@ type inventory struct {
 	streams map[int64]stream
 	// incarnations caches the results of findIncarnation by cluster ID.
 	incarnations map[uint64]*uint64
+	// listIncarnationRecords caches the result of readIncarnationRecords.
+	listIncarnationRecords func() []*backuppb.Checkpoint
 }
 
 // offsetRange excludes end.
@@ -97,6 +101,7 @@ func readInventory(directory string) (*inventory, error) {
 		files.addFile(file, ids.GroupID(group))
 	}
 	files.streams = linkStreams(files.changes)
+	files.listIncarnationRecords = sync.OnceValue(files.readIncarnationRecords)
 	return files, nil
 }
 

@@ -51,12 +51,33 @@ func (files *inventory) getIncarnation(checkpoint *backuppb.Checkpoint) (incarna
 	incarnation = ids.Incarnation(slices.Max(checkpoint.RecoveryEpochs))
 	recorded := checkpoint.Incarnation
 	if recorded == nil {
-		recorded = files.findIncarnation(checkpoint.ClusterId)
+		recorded = cmp.Or(files.findPrecedingIncarnation(checkpoint), files.findIncarnation(checkpoint.ClusterId))
 	}
 	if recorded == nil {
 		return incarnation, false
 	}
 	return max(incarnation, ids.Incarnation(*recorded)), true
+}
+
+// findPrecedingIncarnation returns the last one that is recorded for the cluster of checkpoint before it, or nil.
+func (files *inventory) findPrecedingIncarnation(checkpoint *backuppb.Checkpoint) *uint64 {
+	for _, preceding := range slices.Backward(files.listIncarnationRecords()) {
+		if preceding.ClusterId == checkpoint.ClusterId && preceding.ChangesEnd <= checkpoint.ChangesEnd {
+			return preceding.Incarnation
+		}
+	}
+	return nil
+}
+
+// readIncarnationRecords returns the last checkpoint of each file in which that has an incarnation.
+func (files *inventory) readIncarnationRecords() (checkpoints []*backuppb.Checkpoint) {
+	for _, file := range files.points {
+		summary, _ := readSummary(file) // The callers read the same files, and report the error.
+		if last := summary.lastCheckpoint.Checkpoint; last != nil && last.Incarnation != nil {
+			checkpoints = append(checkpoints, last)
+		}
+	}
+	return checkpoints
 }
 
 // findIncarnation returns that in the first intact control dump of clusterID, or nil.

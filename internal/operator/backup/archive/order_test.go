@@ -251,3 +251,18 @@ func TestTimeThatTwoStatesHaveIsRefused(t *testing.T) {
 	model.requireRefusal(firstTime.Add(time.Second), FormatTime(firstTime)+", "+FormatTime(repeatedTime))
 	model.requirePoint(firstTime, firstTime)
 }
+
+// An upgrade raises the incarnation without a new dump, and the backup's program is then rolled back.
+func TestPointsOfBothReleasesKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	model := newModelBackup(t)
+	for step, omitsIncarnation := range []bool{true, false, false, true, false} {
+		model.reopen()
+		model.omitsIncarnation = omitsIncarnation
+		model.incarnation = uint64(step / 2)
+		model.requirePoint(time.Time{}, model.addWrittenPoint(0))
+	}
+	if listing, err := List(model.directory); err != nil || len(listing.Spans) != 1 {
+		t.Errorf("List returned %+v and %v, expected one span", listing, err)
+	}
+}
