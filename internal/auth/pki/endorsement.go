@@ -105,6 +105,11 @@ func RequireEndorsement(config *tls.Config, getAuthorities func() Authorities) {
 	}
 }
 
+// RemoveEndorsementRequirement makes config accept every coordinator with a valid certificate of the first authority.
+func RemoveEndorsementRequirement(config *tls.Config) {
+	config.VerifyPeerCertificate = nil //nolint:gosec // As in RequireEndorsement.
+}
+
 // NewSuccessor creates the authority that follows previous.
 func NewSuccessor(previous KeyPair, now time.Time) (KeyPair, error) {
 	issuer, err := previous.Parse()

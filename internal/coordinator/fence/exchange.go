@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/rpc/router"
@@ -84,7 +85,13 @@ func (fence *Fence) listTargets() (targets []exchangeTarget) {
 }
 
 func (fence *Fence) runExchanges(ctx context.Context, target exchangeTarget) {
-	connection, err := grpc.NewClient("passthrough:///"+target.address, router.NewDialOptions(fence.config.TLS)...)
+	tlsConfig := fence.config.TLS
+	if target.isPredecessor {
+		// It has missed every later rotation of the secrets, and its answers are ignored.
+		tlsConfig = tlsConfig.Clone()
+		pki.RemoveEndorsementRequirement(tlsConfig)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+target.address, router.NewDialOptions(tlsConfig)...)
 	if err != nil {
 		return // No coordinator can have a malformed address.
 	}
