@@ -63,8 +63,8 @@ those nodes half of the timeout. The first design continued their idle times and
 | The next leader leaves a suspect at least a quarter of the timeout | 8.1 s |
 | It leaves half (chosen) | 7.5 s more, by calculation |
 
-Replicating the suspects was not built: it would add log entries and a stored format for a value that is stale after 15 s. A node that has been idle for less
-than half of the timeout still starts again from zero.
+Replicating the suspects was not built: it would add log entries and a stored format for a value that is stale after 15 s. Shorter idle times
+[accumulate over the terms](bugs/scale-9-leader-changes-hide-dead-nodes.md) too.
 
 ## Frozen coordinators
 

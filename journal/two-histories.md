@@ -2,7 +2,7 @@
 
 ## Decision
 
-Customers' writes need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap even if
+Customers' requests need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap even if
 the lost fleet grows by a seventh beyond the size that the nodes report. Only `--old-coordinators-stopped` replaces the second. [The manual](../docs/recovery.md#writes-need-the-fleet) has the numbers.
 
 ## Problem
@@ -46,8 +46,9 @@ tickets and repair leases, and requires a reconciliation.
 
 The first plan ended there, and was wrong: the old disk has the current order key, so its order probes renewed the lease. A key rotation would leave
 a window of its grace period. Instead the only coordinator of a cluster probes only the nodes whose heartbeats it has accepted. A cluster of one
-therefore refuses writes while its nodes cannot send heartbeats. A cluster that grew before feature version 4 is not covered. Raising the incarnation at every upgrade
-would not help much: an image from that time also has its old program, which gets a lease from order probes.
+therefore refuses writes while its nodes cannot send heartbeats. A cluster that grew before feature version 4 has no such record. So the upgrade to feature version 5 raises the incarnation
+too, and a probe states its sender's incarnation in the piece's ID. An old program's probe states 0, which an upgraded node refuses. Older nodes accept it until the order key is
+rotated. An automatic rotation was rejected: it would make every upgrade wait for a distribution, and leave an hour of grace.
 
 ## Overrides with a slow clock
 
@@ -78,8 +79,47 @@ The unlock counted the backup's nodes, so the nodes that joined later could give
 fleet, and nodes save it. A locked cluster states none, so after any number of restores the followers still report the size in the lost history. The unlock
 uses the median of their reports. The size has 6 significant bits, because each new value costs every node a sync.
 
-Rejected: refusing joins without a lease, which would close the last case, nodes that join the isolated old coordinators. A fleet that has lost three
-quarters of its nodes could then not be refilled.
+The median hid a change that only the last followers had seen. A change needs a lease quorum, so at least that quorum less the nodes that do not follow
+have seen it: a tenth of a large fleet. The unlock now discards fewer reports than that at each end, and uses the highest and the lowest of the others.
+
+## The fleet of the lease
+
+The lease counted the present nodes, so [retirements and joins](bugs/followup-3-retire-renews-lease-of-old-quorum.md) gave an isolated quorum a new one.
+
+| Option | Result, by reasoning |
+|---|---|
+| Refuse joins and retirements without a lease | A fleet that has lost three quarters of its nodes cannot be refilled |
+| A flag on each node | Exact also for a reinstated node, but rewrites every record at the upgrade |
+| One record of the last alias and the count, which the leader updates only under the lease of the previous record | Chosen. An operator's command replaces it without a lease |
+| Count a retired node for `gc.trash_retention` | A fleet that shrinks by three quarters in a week, by ordinary exits, would stop |
+
+The lease uses `CLOCK_BOOTTIME`, so it ends while a machine is suspended. That is tested only with an injected clock.
+
+In what remains, no node can tell the two sides apart:
+
+- **The backup has no node.** The restored cluster then receives the same messages whether or not the old one runs, and it must unlock if that is destroyed.
+  `TestOldCoordinatorAcknowledgesNoWriteAfterTheUnlockOfABackupWithoutNodes` is the expected failure. Requiring `--old-coordinators-stopped` there would
+  only rename the assumption. A false use of that flag or of `recount-fleet` is the same case.
+- **The old side replaces nodes under a valid lease,** keeps the fleet's size, and the replaced ones then follow the restore. For the old side that is
+  ordinary churn, and the followers report the size of the backup. Only a bound on the rate of churn would prevent it.
+- **A hypervisor stops every clock of the guest.** The process cannot tell that from no pause, until its lease ends.
+
+## Reads need the lease
+
+An isolated quorum [answered stale reads](bugs/followup-4-isolated-old-quorum-answers-stale-reads.md), because reads were to work during an outage of the fleet.
+The brief promises fresh reads, and no read without nodes. The cost in availability, by reasoning:
+
+| Situation | Before | Now |
+|---|---|---|
+| Under a quarter of a large fleet runs, or under 29 nodes or half of a small one | HEAD and LIST work. A GET rarely finds 29 pieces | 503, from 30 s after the loss |
+| Only the coordinators are cut off from the nodes, in both directions | Every read works | 503 |
+| All coordinators have restarted | Reads work with the first leader | They wait for the nodes, up to one heartbeat interval of 6 s |
+| The control group has no leader | Reads work for 35 s | For the rest of the lease, about 28 s |
+
+The first attempt kept the minimum of 35 nodes, and `TestReadsNeedExactly29GoodPieces` failed: a download must work with 29 of 80. The minimum is now 29, so the unlock
+of a fleet of 51 to 122 nodes needs up to 6 more.
+
+Exempting the later calls of a running download was rejected, because they would accept a revoked key.
 
 ## Old coordinators of version 3
 

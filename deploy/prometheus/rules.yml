@@ -139,7 +139,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Writes are refused, because too few nodes are in contact with the coordinators."
+          summary: "Customers are refused, because too few nodes are in contact with the coordinators."
           runbook: docs/runbooks.md#fleetleaseexpired
 
       - alert: DuplicateNodes

@@ -20,7 +20,7 @@ its lease: on separate processes it acknowledged a delete. Such nodes therefore 
 35 nodes are upgraded, that costs 160 probes about every 10 s. `TestNodeThatOmitsItsIncarnationExtendsTheLeaseOnlyByAnOrder` covers it.
 
 The lease is checked when a write is authorized. A write that passes began before the unlock, so it is one of those that the restore discards.
-Full, suspended and exiting nodes count, so a full fleet can delete. Repair, audits and reads do not use the lease.
+Full, suspended and exiting nodes count, so a full fleet can delete. Repair and audits do not use the lease.
 
 **Second fix.** If 35 nodes stayed with the old coordinators, they kept acknowledging writes. The lease now needs a quarter of a large fleet, and the unlock
 [a quorum that overlaps it](../two-histories.md).
@@ -28,14 +28,15 @@ Full, suspended and exiting nodes count, so a full fleet can delete. Repair, aud
 **Third fix.** Old coordinators of ad2f78fe still need only 35 nodes. Unless the nodes prove that the lost history had feature version 4, the unlock now
 [overlaps that lease](../two-histories.md#old-coordinators-of-version-3). `TestUnlockNeedsMoreNodesIfTheLostHistoryMayRunVersion3` covers it.
 
-**What remains.** Reads of the old metadata, because reads must work during an outage of the fleet, and old coordinators that a seventh more nodes join while they are cut off.
-They cannot tell that from the refill of a fleet that was lost. `TestOldCoordinatorThatNewNodesJoinAfterTheUnlockAcknowledgesNoWrite` is the expected failure.
-The lease uses the monotonic clock, which a suspended machine may stop.
+**Fourth fix.** [Reads need the lease too](followup-4-isolated-old-quorum-answers-stale-reads.md), [joins and retirements count only under it](followup-3-retire-renews-lease-of-old-quorum.md),
+and it ends while a machine is suspended.
+
+**What remains.** [Cases that no node can report](../two-histories.md#the-fleet-of-the-lease), such as a backup that has no node.
 
 **Cost.** Deletes, empty objects and bucket changes fail while the coordinators are cut off from almost all nodes in both directions, and so
 do uploads. After a cold start, writes wait for the heartbeats. Without a control leader, shards accept writes for at most
 `node.offline_timeout`. An unlock takes that long, 30 s by default. An idle follower calls the leader ten times a second.
 
-**Tests.** `TestWritesNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsTheLeaseQuorum`, `TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`,
+**Tests.** `TestCustomersNeedTheHeartbeatsOfTheFleet`, `TestFleetLeaseNeedsTheLeaseQuorum`, `TestSilentNodeKeepsTheLeaseWhileItAcceptsOrders`,
 `TestOnlyOneSideOfAPartitionedFleetAcceptsWrites`, and on separate processes `TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes`
 and `TestRestoreIsNotUnlockedWithTheNodesOfASmallerFleet`.

@@ -22,10 +22,12 @@ process acts equally. In the first it must serve, since a cluster continues once
 - Forbidding growth from one coordinator leaves such clusters without a way to redundancy, and does not help those that have grown.
 
 **Second fix.** The growth [raises the incarnation](../two-histories.md), so the nodes grant the old disk no lease, and it acknowledges no write unless it
-knows no node. It can answer stale reads, as the manual states. `TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth` runs on separate processes.
+knows no node. `TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth` runs on separate processes.
 
-**What remains.** An image from before a growth at feature version 3 or lower has the incarnation and the order key of the live cluster, and its own program.
-No new code runs on it. `TestDiskImageFromBeforeAGrowthAtVersion3AcknowledgesNoWrite` is the expected failure.
+**Third fix.** An image from before a growth at feature version 3 or lower had the incarnation and the order key of the live cluster. The upgrade to version 5 now
+raises the incarnation, and upgraded nodes refuse that image's probes. `TestDiskImageFromBeforeAGrowthAtVersion3AcknowledgesNoWrite` fails without that.
+
+**What remains.** No new code runs on an image with its old program, so it answers stale reads, and writes if it knows no node.
 
 **Test.** `TestDiskOfFormerSoleVoterElectsNoLeader` fails in 20 of 20 seeds on the previous code. `TestSoleVoterThatContinuedAloneIsReplaced`
 fails without the first rule.

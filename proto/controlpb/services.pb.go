@@ -1293,8 +1293,17 @@ type ForwardHeartbeatsRequest struct {
 	KnownFleetSizes []uint32 `protobuf:"varint,33,rep,packed,name=known_fleet_sizes,json=knownFleetSizes,proto3" json:"known_fleet_sizes,omitempty"`
 	// Requests ForwardHeartbeatsResponse.suspect_aliases.
 	ListsSuspects bool `protobuf:"varint,34,opt,name=lists_suspects,json=listsSuspects,proto3" json:"lists_suspects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A time of the leader that is not after the sending of this request. It is absent below feature version 5, like the
+	// ages. The leader records nothing if it is of another term.
+	SentAt *TermTime `protobuf:"bytes,35,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	// The nanoseconds before the sending at which each node was last in contact, and at which it is proven to have
+	// followed this cluster.
+	ContactAges      []int64 `protobuf:"varint,36,rep,packed,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty"`
+	ConfirmationAges []int64 `protobuf:"varint,37,rep,packed,name=confirmation_ages,json=confirmationAges,proto3" json:"confirmation_ages,omitempty"`
+	// The same for the sending of each order of accepted_order_aliases.
+	AcceptedOrderAges []int64 `protobuf:"varint,38,rep,packed,name=accepted_order_ages,json=acceptedOrderAges,proto3" json:"accepted_order_ages,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsRequest) Reset() {
@@ -1390,21 +1399,110 @@ func (x *ForwardHeartbeatsRequest) GetListsSuspects() bool {
 	return false
 }
 
+func (x *ForwardHeartbeatsRequest) GetSentAt() *TermTime {
+	if x != nil {
+		return x.SentAt
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetContactAges() []int64 {
+	if x != nil {
+		return x.ContactAges
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetConfirmationAges() []int64 {
+	if x != nil {
+		return x.ConfirmationAges
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetAcceptedOrderAges() []int64 {
+	if x != nil {
+		return x.AcceptedOrderAges
+	}
+	return nil
+}
+
+// TermTime is a reading of the clock of one term of the control leader.
+type TermTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0.
+	TermId        uint64 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	Nanos         int64  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermTime) Reset() {
+	*x = TermTime{}
+	mi := &file_controlpb_services_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermTime) ProtoMessage() {}
+
+func (x *TermTime) ProtoReflect() protoreflect.Message {
+	mi := &file_controlpb_services_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermTime.ProtoReflect.Descriptor instead.
+func (*TermTime) Descriptor() ([]byte, []int) {
+	return file_controlpb_services_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *TermTime) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *TermTime) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
 type ForwardHeartbeatsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Node alias to the instance ID of the later of two processes that run its identity.
 	DuplicateInstances map[uint32]uint64 `protobuf:"bytes,1,rep,name=duplicate_instances,json=duplicateInstances,proto3" json:"duplicate_instances,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The time for which the caller may acknowledge customers' writes. A caller of version 3 requires its presence.
+	// The time for which the caller may answer customers. A caller of version 3 requires its presence.
 	FleetLeaseNanos *int64 `protobuf:"varint,2,opt,name=fleet_lease_nanos,json=fleetLeaseNanos,proto3,oneof" json:"fleet_lease_nanos,omitempty"`
 	// The online nodes that have used half of node.offline_timeout.
 	SuspectAliases []uint32 `protobuf:"varint,3,rep,packed,name=suspect_aliases,json=suspectAliases,proto3" json:"suspect_aliases,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time without a heartbeat that the next leader assumes for each of idle_aliases. They replace
+	// suspect_aliases from feature version 5 on.
+	IdleAliases      []uint32 `protobuf:"varint,4,rep,packed,name=idle_aliases,json=idleAliases,proto3" json:"idle_aliases,omitempty"`
+	IdleMilliseconds []uint64 `protobuf:"varint,5,rep,packed,name=idle_milliseconds,json=idleMilliseconds,proto3" json:"idle_milliseconds,omitempty"`
+	// The number of terms that have ended without a probe since over a third of the online nodes became suspects.
+	UnprobedTermCount uint32    `protobuf:"varint,6,opt,name=unprobed_term_count,json=unprobedTermCount,proto3" json:"unprobed_term_count,omitempty"`
+	AnsweredAt        *TermTime `protobuf:"bytes,7,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_controlpb_services_proto_msgTypes[24]
+	mi := &file_controlpb_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1514,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controlpb_services_proto_msgTypes[24]
+	mi := &file_controlpb_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1527,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_controlpb_services_proto_rawDescGZIP(), []int{24}
+	return file_controlpb_services_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDuplicateInstances() map[uint32]uint64 {
@@ -1449,6 +1547,34 @@ func (x *ForwardHeartbeatsResponse) GetFleetLeaseNanos() int64 {
 func (x *ForwardHeartbeatsResponse) GetSuspectAliases() []uint32 {
 	if x != nil {
 		return x.SuspectAliases
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsResponse) GetIdleAliases() []uint32 {
+	if x != nil {
+		return x.IdleAliases
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsResponse) GetIdleMilliseconds() []uint64 {
+	if x != nil {
+		return x.IdleMilliseconds
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsResponse) GetUnprobedTermCount() uint32 {
+	if x != nil {
+		return x.UnprobedTermCount
+	}
+	return 0
+}
+
+func (x *ForwardHeartbeatsResponse) GetAnsweredAt() *TermTime {
+	if x != nil {
+		return x.AnsweredAt
 	}
 	return nil
 }
@@ -1552,7 +1678,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x16\n" +
 	"\x14WaitForIndexResponse\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xec\x02\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xa3\x04\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +
@@ -1565,11 +1691,23 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\x11omits_incarnation\x18\x1f \x03(\bR\x10omitsIncarnation\x124\n" +
 	"\x16accepted_order_aliases\x18  \x03(\rR\x14acceptedOrderAliases\x12*\n" +
 	"\x11known_fleet_sizes\x18! \x03(\rR\x0fknownFleetSizes\x12%\n" +
-	"\x0elists_suspects\x18\" \x01(\bR\rlistsSuspects\"\xca\x02\n" +
+	"\x0elists_suspects\x18\" \x01(\bR\rlistsSuspects\x125\n" +
+	"\asent_at\x18# \x01(\v2\x1c.nimbara.control.v1.TermTimeR\x06sentAt\x12!\n" +
+	"\fcontact_ages\x18$ \x03(\x03R\vcontactAges\x12+\n" +
+	"\x11confirmation_ages\x18% \x03(\x03R\x10confirmationAges\x12.\n" +
+	"\x13accepted_order_ages\x18& \x03(\x03R\x11acceptedOrderAges\"9\n" +
+	"\bTermTime\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x14\n" +
+	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"\x89\x04\n" +
 	"\x19ForwardHeartbeatsResponse\x12v\n" +
 	"\x13duplicate_instances\x18\x01 \x03(\v2E.nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntryR\x12duplicateInstances\x12/\n" +
 	"\x11fleet_lease_nanos\x18\x02 \x01(\x03H\x00R\x0ffleetLeaseNanos\x88\x01\x01\x12'\n" +
-	"\x0fsuspect_aliases\x18\x03 \x03(\rR\x0esuspectAliases\x1aE\n" +
+	"\x0fsuspect_aliases\x18\x03 \x03(\rR\x0esuspectAliases\x12!\n" +
+	"\fidle_aliases\x18\x04 \x03(\rR\vidleAliases\x12+\n" +
+	"\x11idle_milliseconds\x18\x05 \x03(\x04R\x10idleMilliseconds\x12.\n" +
+	"\x13unprobed_term_count\x18\x06 \x01(\rR\x11unprobedTermCount\x12=\n" +
+	"\vanswered_at\x18\a \x01(\v2\x1c.nimbara.control.v1.TermTimeR\n" +
+	"answeredAt\x1aE\n" +
 	"\x17DuplicateInstancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x14\n" +
@@ -1607,7 +1745,7 @@ func file_controlpb_services_proto_rawDescGZIP() []byte {
 	return file_controlpb_services_proto_rawDescData
 }
 
-var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_controlpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_controlpb_services_proto_goTypes = []any{
 	(*BucketInfo)(nil),                  // 0: nimbara.control.v1.BucketInfo
 	(*ConfigureBucketRequest)(nil),      // 1: nimbara.control.v1.ConfigureBucketRequest
@@ -1633,64 +1771,67 @@ var file_controlpb_services_proto_goTypes = []any{
 	(*WaitForIndexResponse)(nil),        // 21: nimbara.control.v1.WaitForIndexResponse
 	(*ForwardCommandResponse)(nil),      // 22: nimbara.control.v1.ForwardCommandResponse
 	(*ForwardHeartbeatsRequest)(nil),    // 23: nimbara.control.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil),   // 24: nimbara.control.v1.ForwardHeartbeatsResponse
-	nil,                                 // 25: nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	nil,                                 // 26: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	nil,                                 // 27: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	(metadatapb.Versioning)(0),          // 28: nimbara.metadata.v1.Versioning
-	(*metadatapb.ObjectLock)(nil),       // 29: nimbara.metadata.v1.ObjectLock
-	(*metadatapb.BucketProperties)(nil), // 30: nimbara.metadata.v1.BucketProperties
-	(*metadatapb.BucketChange)(nil),     // 31: nimbara.metadata.v1.BucketChange
-	(*NodeRecord)(nil),                  // 32: nimbara.control.v1.NodeRecord
-	(*Region)(nil),                      // 33: nimbara.control.v1.Region
-	(*Command)(nil),                     // 34: nimbara.control.v1.Command
-	(*metadatapb.Cors)(nil),             // 35: nimbara.metadata.v1.Cors
+	(*TermTime)(nil),                    // 24: nimbara.control.v1.TermTime
+	(*ForwardHeartbeatsResponse)(nil),   // 25: nimbara.control.v1.ForwardHeartbeatsResponse
+	nil,                                 // 26: nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	nil,                                 // 27: nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	nil,                                 // 28: nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	(metadatapb.Versioning)(0),          // 29: nimbara.metadata.v1.Versioning
+	(*metadatapb.ObjectLock)(nil),       // 30: nimbara.metadata.v1.ObjectLock
+	(*metadatapb.BucketProperties)(nil), // 31: nimbara.metadata.v1.BucketProperties
+	(*metadatapb.BucketChange)(nil),     // 32: nimbara.metadata.v1.BucketChange
+	(*NodeRecord)(nil),                  // 33: nimbara.control.v1.NodeRecord
+	(*Region)(nil),                      // 34: nimbara.control.v1.Region
+	(*Command)(nil),                     // 35: nimbara.control.v1.Command
+	(*metadatapb.Cors)(nil),             // 36: nimbara.metadata.v1.Cors
 }
 var file_controlpb_services_proto_depIdxs = []int32{
-	28, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
-	29, // 1: nimbara.control.v1.BucketInfo.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
-	30, // 2: nimbara.control.v1.BucketInfo.properties:type_name -> nimbara.metadata.v1.BucketProperties
-	31, // 3: nimbara.control.v1.ConfigureBucketRequest.change:type_name -> nimbara.metadata.v1.BucketChange
-	31, // 4: nimbara.control.v1.CreateBucketRequest.changes:type_name -> nimbara.metadata.v1.BucketChange
+	29, // 0: nimbara.control.v1.BucketInfo.versioning:type_name -> nimbara.metadata.v1.Versioning
+	30, // 1: nimbara.control.v1.BucketInfo.object_lock:type_name -> nimbara.metadata.v1.ObjectLock
+	31, // 2: nimbara.control.v1.BucketInfo.properties:type_name -> nimbara.metadata.v1.BucketProperties
+	32, // 3: nimbara.control.v1.ConfigureBucketRequest.change:type_name -> nimbara.metadata.v1.BucketChange
+	32, // 4: nimbara.control.v1.CreateBucketRequest.changes:type_name -> nimbara.metadata.v1.BucketChange
 	0,  // 5: nimbara.control.v1.ListBucketsResponse.buckets:type_name -> nimbara.control.v1.BucketInfo
-	32, // 6: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
-	25, // 7: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
-	33, // 8: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
-	26, // 9: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
-	27, // 10: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
-	3,  // 11: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
-	5,  // 12: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
-	6,  // 13: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
-	8,  // 14: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
-	9,  // 15: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
-	1,  // 16: nimbara.control.v1.Buckets.ConfigureBucket:input_type -> nimbara.control.v1.ConfigureBucketRequest
-	12, // 17: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
-	11, // 18: nimbara.control.v1.Credentials.GetCors:input_type -> nimbara.control.v1.GetCorsRequest
-	14, // 19: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
-	16, // 20: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
-	18, // 21: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
-	20, // 22: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
-	34, // 23: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
-	23, // 24: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
-	4,  // 25: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
-	0,  // 26: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
-	7,  // 27: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
-	0,  // 28: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
-	10, // 29: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
-	2,  // 30: nimbara.control.v1.Buckets.ConfigureBucket:output_type -> nimbara.control.v1.ConfigureBucketResponse
-	13, // 31: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
-	35, // 32: nimbara.control.v1.Credentials.GetCors:output_type -> nimbara.metadata.v1.Cors
-	15, // 33: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
-	17, // 34: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
-	19, // 35: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
-	21, // 36: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
-	22, // 37: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
-	24, // 38: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
-	25, // [25:39] is the sub-list for method output_type
-	11, // [11:25] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	33, // 6: nimbara.control.v1.WatchFleetResponse.nodes:type_name -> nimbara.control.v1.NodeRecord
+	26, // 7: nimbara.control.v1.WatchFleetResponse.settings:type_name -> nimbara.control.v1.WatchFleetResponse.SettingsEntry
+	34, // 8: nimbara.control.v1.WatchFleetResponse.regions:type_name -> nimbara.control.v1.Region
+	27, // 9: nimbara.control.v1.WatchFleetResponse.order_root_keys:type_name -> nimbara.control.v1.WatchFleetResponse.OrderRootKeysEntry
+	24, // 10: nimbara.control.v1.ForwardHeartbeatsRequest.sent_at:type_name -> nimbara.control.v1.TermTime
+	28, // 11: nimbara.control.v1.ForwardHeartbeatsResponse.duplicate_instances:type_name -> nimbara.control.v1.ForwardHeartbeatsResponse.DuplicateInstancesEntry
+	24, // 12: nimbara.control.v1.ForwardHeartbeatsResponse.answered_at:type_name -> nimbara.control.v1.TermTime
+	3,  // 13: nimbara.control.v1.Buckets.BeginBucketCreation:input_type -> nimbara.control.v1.BeginBucketCreationRequest
+	5,  // 14: nimbara.control.v1.Buckets.CreateBucket:input_type -> nimbara.control.v1.CreateBucketRequest
+	6,  // 15: nimbara.control.v1.Buckets.ListBuckets:input_type -> nimbara.control.v1.ListBucketsRequest
+	8,  // 16: nimbara.control.v1.Buckets.ResolveBucket:input_type -> nimbara.control.v1.ResolveBucketRequest
+	9,  // 17: nimbara.control.v1.Buckets.DeleteBucket:input_type -> nimbara.control.v1.DeleteBucketRequest
+	1,  // 18: nimbara.control.v1.Buckets.ConfigureBucket:input_type -> nimbara.control.v1.ConfigureBucketRequest
+	12, // 19: nimbara.control.v1.Credentials.GetCredential:input_type -> nimbara.control.v1.GetCredentialRequest
+	11, // 20: nimbara.control.v1.Credentials.GetCors:input_type -> nimbara.control.v1.GetCorsRequest
+	14, // 21: nimbara.control.v1.Fleet.WatchFleet:input_type -> nimbara.control.v1.WatchFleetRequest
+	16, // 22: nimbara.control.v1.Probes.ExchangeProbe:input_type -> nimbara.control.v1.ExchangeProbeRequest
+	18, // 23: nimbara.control.v1.ControlPeer.GetReadIndex:input_type -> nimbara.control.v1.GetReadIndexRequest
+	20, // 24: nimbara.control.v1.ControlPeer.WaitForIndex:input_type -> nimbara.control.v1.WaitForIndexRequest
+	35, // 25: nimbara.control.v1.ControlPeer.ForwardCommand:input_type -> nimbara.control.v1.Command
+	23, // 26: nimbara.control.v1.ControlPeer.ForwardHeartbeats:input_type -> nimbara.control.v1.ForwardHeartbeatsRequest
+	4,  // 27: nimbara.control.v1.Buckets.BeginBucketCreation:output_type -> nimbara.control.v1.BeginBucketCreationResponse
+	0,  // 28: nimbara.control.v1.Buckets.CreateBucket:output_type -> nimbara.control.v1.BucketInfo
+	7,  // 29: nimbara.control.v1.Buckets.ListBuckets:output_type -> nimbara.control.v1.ListBucketsResponse
+	0,  // 30: nimbara.control.v1.Buckets.ResolveBucket:output_type -> nimbara.control.v1.BucketInfo
+	10, // 31: nimbara.control.v1.Buckets.DeleteBucket:output_type -> nimbara.control.v1.DeleteBucketResponse
+	2,  // 32: nimbara.control.v1.Buckets.ConfigureBucket:output_type -> nimbara.control.v1.ConfigureBucketResponse
+	13, // 33: nimbara.control.v1.Credentials.GetCredential:output_type -> nimbara.control.v1.GetCredentialResponse
+	36, // 34: nimbara.control.v1.Credentials.GetCors:output_type -> nimbara.metadata.v1.Cors
+	15, // 35: nimbara.control.v1.Fleet.WatchFleet:output_type -> nimbara.control.v1.WatchFleetResponse
+	17, // 36: nimbara.control.v1.Probes.ExchangeProbe:output_type -> nimbara.control.v1.ExchangeProbeResponse
+	19, // 37: nimbara.control.v1.ControlPeer.GetReadIndex:output_type -> nimbara.control.v1.GetReadIndexResponse
+	21, // 38: nimbara.control.v1.ControlPeer.WaitForIndex:output_type -> nimbara.control.v1.WaitForIndexResponse
+	22, // 39: nimbara.control.v1.ControlPeer.ForwardCommand:output_type -> nimbara.control.v1.ForwardCommandResponse
+	25, // 40: nimbara.control.v1.ControlPeer.ForwardHeartbeats:output_type -> nimbara.control.v1.ForwardHeartbeatsResponse
+	27, // [27:41] is the sub-list for method output_type
+	13, // [13:27] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_controlpb_services_proto_init() }
@@ -1702,14 +1843,14 @@ func file_controlpb_services_proto_init() {
 	file_controlpb_records_proto_init()
 	file_controlpb_services_proto_msgTypes[0].OneofWrappers = []any{}
 	file_controlpb_services_proto_msgTypes[1].OneofWrappers = []any{}
-	file_controlpb_services_proto_msgTypes[24].OneofWrappers = []any{}
+	file_controlpb_services_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controlpb_services_proto_rawDesc), len(file_controlpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -194,8 +194,10 @@ type HeartbeatRequest struct {
 	AuthorityCount uint32 `protobuf:"varint,24,opt,name=authority_count,json=authorityCount,proto3" json:"authority_count,omitempty"`
 	PayoutAddress  string `protobuf:"bytes,50,opt,name=payout_address,json=payoutAddress,proto3" json:"payout_address,omitempty"`
 	Contact        string `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time since the node received the previous reply on this connection, or 0. It dates the request.
+	ConnectionIdleNanos int64 `protobuf:"varint,70,opt,name=connection_idle_nanos,json=connectionIdleNanos,proto3" json:"connection_idle_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -317,6 +319,13 @@ func (x *HeartbeatRequest) GetContact() string {
 		return x.Contact
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetConnectionIdleNanos() int64 {
+	if x != nil {
+		return x.ConnectionIdleNanos
+	}
+	return 0
 }
 
 // StoreCounter tells a node's piece store from an outdated copy of it. The
@@ -1523,7 +1532,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\rrejoin_ticket\x18\x17 \x01(\fR\frejoinTicket\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xe1\x03\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\x95\x04\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1542,7 +1551,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x10known_fleet_size\x18\x17 \x01(\rR\x0eknownFleetSize\x12'\n" +
 	"\x0fauthority_count\x18\x18 \x01(\rR\x0eauthorityCount\x12%\n" +
 	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\x12\x18\n" +
-	"\acontact\x18< \x01(\tR\acontact\"O\n" +
+	"\acontact\x18< \x01(\tR\acontact\x122\n" +
+	"\x15connection_idle_nanos\x18F \x01(\x03R\x13connectionIdleNanos\"O\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x03R\x05value\x12)\n" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +

@@ -199,6 +199,7 @@ type Command struct {
 	//	*Command_RecordBackup
 	//	*Command_ConfirmIncarnation
 	//	*Command_RecordRestorePoint
+	//	*Command_SetLeaseFleet
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -313,6 +314,15 @@ func (x *Command) GetRecordRestorePoint() int64 {
 	return 0
 }
 
+func (x *Command) GetSetLeaseFleet() *LeaseFleet {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetLeaseFleet); ok {
+			return x.SetLeaseFleet
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -354,6 +364,11 @@ type Command_RecordRestorePoint struct {
 	RecordRestorePoint int64 `protobuf:"varint,8,opt,name=record_restore_point,json=recordRestorePoint,proto3,oneof"`
 }
 
+type Command_SetLeaseFleet struct {
+	// Its proposer held the fleet lease of the previous value, or is an operator.
+	SetLeaseFleet *LeaseFleet `protobuf:"bytes,20,opt,name=set_lease_fleet,json=setLeaseFleet,proto3,oneof"`
+}
+
 func (*Command_StartIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordListedNodes) isCommand_Operation() {}
@@ -369,6 +384,8 @@ func (*Command_RecordBackup) isCommand_Operation() {}
 func (*Command_ConfirmIncarnation) isCommand_Operation() {}
 
 func (*Command_RecordRestorePoint) isCommand_Operation() {}
+
+func (*Command_SetLeaseFleet) isCommand_Operation() {}
 
 // RecordListedNodes admits nodes to garbage collection, once their pieces have been adopted.
 type RecordListedNodes struct {
@@ -477,6 +494,61 @@ func (x *RecordUnreadNodes) GetAliases() []uint32 {
 	return nil
 }
 
+// LeaseFleet is the nodes of which the fleet lease needs a quorum. It exists from feature version 5 on.
+type LeaseFleet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes with a higher alias have joined since, and do not count.
+	LastAlias uint32 `protobuf:"varint,1,opt,name=last_alias,json=lastAlias,proto3" json:"last_alias,omitempty"`
+	// It includes the nodes that have left since.
+	NodeCount     uint32 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseFleet) Reset() {
+	*x = LeaseFleet{}
+	mi := &file_restorepb_incarnation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseFleet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseFleet) ProtoMessage() {}
+
+func (x *LeaseFleet) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_incarnation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseFleet.ProtoReflect.Descriptor instead.
+func (*LeaseFleet) Descriptor() ([]byte, []int) {
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeaseFleet) GetLastAlias() uint32 {
+	if x != nil {
+		return x.LastAlias
+	}
+	return 0
+}
+
+func (x *LeaseFleet) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
 // Growth supersedes the disk images of a cluster's only coordinator, which would elect themselves.
 type Growth struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +561,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_restorepb_incarnation_proto_msgTypes[4]
+	mi := &file_restorepb_incarnation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +573,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_incarnation_proto_msgTypes[4]
+	mi := &file_restorepb_incarnation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +586,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{4}
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Growth) GetHasOneCoordinator() bool {
@@ -553,7 +625,7 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\x12%\n" +
 	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\x12+\n" +
 	"\x11backup_generation\x18\x14 \x01(\rR\x10backupGeneration\x122\n" +
-	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimit\"\x89\x04\n" +
+	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimit\"\xd3\x04\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
@@ -562,14 +634,21 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x0fvoid_challenges\x18\x05 \x01(\x04H\x00R\x0evoidChallenges\x12%\n" +
 	"\rrecord_backup\x18\x06 \x01(\x03H\x00R\frecordBackup\x121\n" +
 	"\x13confirm_incarnation\x18\a \x01(\x04H\x00R\x12confirmIncarnation\x122\n" +
-	"\x14record_restore_point\x18\b \x01(\x03H\x00R\x12recordRestorePointB\v\n" +
+	"\x14record_restore_point\x18\b \x01(\x03H\x00R\x12recordRestorePoint\x12H\n" +
+	"\x0fset_lease_fleet\x18\x14 \x01(\v2\x1e.nimbara.restore.v1.LeaseFleetH\x00R\rsetLeaseFleetB\v\n" +
 	"\toperation\"\x88\x01\n" +
 	"\x11RecordListedNodes\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x127\n" +
 	"\x18has_marked_absent_pieces\x18\x03 \x01(\bR\x15hasMarkedAbsentPieces\"-\n" +
 	"\x11RecordUnreadNodes\x12\x18\n" +
-	"\aaliases\x18\x01 \x03(\rR\aaliases\"Z\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"J\n" +
+	"\n" +
+	"LeaseFleet\x12\x1d\n" +
+	"\n" +
+	"last_alias\x18\x01 \x01(\rR\tlastAlias\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\"Z\n" +
 	"\x06Growth\x12.\n" +
 	"\x13has_one_coordinator\x18\x01 \x01(\bR\x11hasOneCoordinator\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnationB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
@@ -586,23 +665,25 @@ func file_restorepb_incarnation_proto_rawDescGZIP() []byte {
 	return file_restorepb_incarnation_proto_rawDescData
 }
 
-var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_restorepb_incarnation_proto_goTypes = []any{
 	(*Incarnation)(nil),       // 0: nimbara.restore.v1.Incarnation
 	(*Command)(nil),           // 1: nimbara.restore.v1.Command
 	(*RecordListedNodes)(nil), // 2: nimbara.restore.v1.RecordListedNodes
 	(*RecordUnreadNodes)(nil), // 3: nimbara.restore.v1.RecordUnreadNodes
-	(*Growth)(nil),            // 4: nimbara.restore.v1.Growth
+	(*LeaseFleet)(nil),        // 4: nimbara.restore.v1.LeaseFleet
+	(*Growth)(nil),            // 5: nimbara.restore.v1.Growth
 }
 var file_restorepb_incarnation_proto_depIdxs = []int32{
 	0, // 0: nimbara.restore.v1.Command.start_incarnation:type_name -> nimbara.restore.v1.Incarnation
 	2, // 1: nimbara.restore.v1.Command.record_listed_nodes:type_name -> nimbara.restore.v1.RecordListedNodes
 	3, // 2: nimbara.restore.v1.Command.record_unread_nodes:type_name -> nimbara.restore.v1.RecordUnreadNodes
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: nimbara.restore.v1.Command.set_lease_fleet:type_name -> nimbara.restore.v1.LeaseFleet
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_incarnation_proto_init() }
@@ -619,6 +700,7 @@ func file_restorepb_incarnation_proto_init() {
 		(*Command_RecordBackup)(nil),
 		(*Command_ConfirmIncarnation)(nil),
 		(*Command_RecordRestorePoint)(nil),
+		(*Command_SetLeaseFleet)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -626,7 +708,7 @@ func file_restorepb_incarnation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_incarnation_proto_rawDesc), len(file_restorepb_incarnation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
@@ -36,8 +38,9 @@ func TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes(t *testing.T) {
 
 	cluster.stopService("a")
 	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
-	_, err := cluster.newCustomer(cluster.keptKey, restoredHost).ListBuckets(t.Context())
-	testcheck.RequireNoError(t, err)
+	// The node knows no address of the restored cluster.
+	cluster.waitForAlert("access_locked", false)
+	cluster.waitForAlert("fleet_lease_expired", true)
 }
 
 // growAfterImage copies the data directory of the only coordinator, and then adds a second one.
@@ -75,11 +78,16 @@ func TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth(t *testing
 	})
 
 	cluster.startImageAlone()
+	cluster.requireExpiredLease()
+}
+
+// requireExpiredLease requires that coordinator a, whose history has been discarded, refuses a write for that reason.
+func (cluster revocationSite) requireExpiredLease() {
 	// Each attempt outlasts several heartbeats and order probes.
-	devtest.WaitUntil(t, func(context.Context) error {
-		err := cluster.createBucket(cluster.hosts["a"], "image", 4*time.Second)
+	devtest.WaitUntil(cluster.t, func(context.Context) error {
+		err := cluster.createBucket(cluster.hosts["a"], "lost", 4*time.Second)
 		if err == nil {
-			t.Fatal("the image has acknowledged a write, expected a refusal")
+			cluster.t.Fatal("the discarded history has acknowledged a write, expected a refusal")
 		}
 		if !strings.Contains(err.Error(), "too few nodes") {
 			return fmt.Errorf("the write returned %w, expected an expired fleet lease", err)
@@ -127,4 +135,65 @@ func TestOverrideThatNoNodeFollowedIsUnlockedOnlyAfterItsRepetition(t *testing.T
 	cluster.runCommand(override)
 	cluster.runCommand("nimbara admin access unlock --yes")
 	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "unlocked", devtest.WaitTimeout))
+}
+
+// The two sides of the partition run one after the other.
+func TestOldCoordinatorThatNewNodesJoinAfterTheUnlockAcknowledgesNoWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("follower", cluster.binaryDirectory)
+	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "leased", devtest.WaitTimeout))
+	token := runAdminJSON[admin.JoinToken](cluster.site, "token create --uses 2")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.stopService("a")
+	cluster.startRestoredCoordinator("--replace", "b", cluster.hosts["a"])
+	cluster.useRestoredAdmin()
+	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.stopService("follower")
+	cluster.stopService("restored")
+
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+	for _, name := range []string{"second", "third"} {
+		cluster.startNode(name, token)
+		cluster.waitForSession(name)
+	}
+	cluster.requireExpiredLease()
+	cluster.runCommand("nimbara admin access recount-fleet --yes")
+	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "recounted", devtest.WaitTimeout))
+}
+
+func TestDiskImageFromBeforeAGrowthAtVersion3AcknowledgesNoWrite(t *testing.T) {
+	t.Parallel()
+	previousBinaries := getPreviousBinaryDirectory(t, feature.Version3)
+	site := newSite(t)
+	currentBinaries := site.binaryDirectory
+	site.binaryDirectory = previousBinaries
+	cluster := site.startRevocationCluster("a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("node", currentBinaries)
+	cluster.growAfterImage()
+
+	cluster.stopCoordinators()
+	cluster.binaryDirectory = currentBinaries
+	cluster.startCoordinators(cluster.hosts)
+	devtest.WaitUntil(t, func(context.Context) error {
+		return cluster.checkFileContent("node/session.json", `"incarnation":1,`)
+	})
+
+	cluster.binaryDirectory = previousBinaries
+	cluster.startImageAlone()
+	cluster.requireExpiredLease()
+}
+
+func TestRestoreWithNewSecretsStopsTheOldCoordinator(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.runCommand("nimbara cluster rotate --dir cluster")
+	cluster.startRestoredCoordinator("--replace", "b", cluster.allocateHost())
+	cluster.useRestoredAdmin()
+	cluster.runCommand("nimbara admin access unlock --yes")
+	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
+	_ = cluster.processes["a"].Wait() // It reports the supersession.
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/bootclock"
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
@@ -33,6 +34,8 @@ type Peer struct {
 type AuthInfo struct {
 	credentials.TLSInfo
 	Peer Peer
+	// replies is nil if a handler is called directly.
+	replies *replyLog
 }
 
 func (info AuthInfo) getPeer() Peer { return info.Peer }
@@ -83,6 +86,7 @@ func (server serverCredentials) Clone() credentials.TransportCredentials {
 }
 
 func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	replies := &replyLog{repliedAt: bootclock.Now()}
 	connection, info, err := server.TransportCredentials.ServerHandshake(rawConnection)
 	if err != nil {
 		return nil, nil, err
@@ -100,5 +104,5 @@ func (server serverCredentials) ServerHandshake(rawConnection net.Conn) (net.Con
 	if address, isTCP := rawConnection.RemoteAddr().(*net.TCPAddr); isTCP {
 		client.Address = address.AddrPort().Addr().Unmap()
 	}
-	return connection, AuthInfo{tlsInfo, client}, nil
+	return connection, AuthInfo{tlsInfo, client, replies}, nil
 }

@@ -27,11 +27,22 @@ func (module *incarnationModule) loadGrowth(store kv.Reader) error {
 
 // recordOneCoordinator raises the announced incarnation when the cluster has grown from one coordinator.
 func (module *incarnationModule) recordOneCoordinator(change *Change, hasOneCoordinator bool) {
-	previous := module.growth.Load()
-	growth := &restorepb.Growth{HasOneCoordinator: hasOneCoordinator, Incarnation: previous.GetIncarnation()}
-	if previous.GetHasOneCoordinator() && !hasOneCoordinator {
-		growth.Incarnation = uint64(change.state.GetAnnouncedIncarnation()) + 1
+	if change.state.HasOneCoordinator() && !hasOneCoordinator {
+		module.supersedeDiskImages(change)
 	}
+	module.storeGrowth(change, &restorepb.Growth{
+		HasOneCoordinator: hasOneCoordinator, Incarnation: module.growth.Load().GetIncarnation(),
+	})
+}
+
+// supersedeDiskImages raises the announced incarnation, so that the nodes grant no lease to any earlier state.
+func (module *incarnationModule) supersedeDiskImages(change *Change) {
+	module.storeGrowth(change, &restorepb.Growth{
+		HasOneCoordinator: change.state.HasOneCoordinator(), Incarnation: uint64(change.state.GetAnnouncedIncarnation()) + 1,
+	})
+}
+
+func (module *incarnationModule) storeGrowth(change *Change, growth *restorepb.Growth) {
 	change.Store.Set(growthKey, encodeRecord(growth))
 	module.growth.Store(growth)
 }
@@ -42,7 +53,7 @@ func (state *State) HasOneCoordinator() bool {
 }
 
 // GetAnnouncedIncarnation returns the cluster incarnation by which other processes order histories. It exceeds
-// GetIncarnation after a growth from one coordinator, which loses no entry and so ends no ticket or lease.
+// GetIncarnation after a growth from one coordinator or an upgrade, which lose no entry and so end no ticket or lease.
 func (state *State) GetAnnouncedIncarnation() ids.Incarnation {
 	return max(state.GetIncarnation(), ids.Incarnation(state.incarnation.growth.Load().GetIncarnation()))
 }

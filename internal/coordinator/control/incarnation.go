@@ -26,6 +26,8 @@ type incarnationModule struct {
 	// record is nil in incarnation 0.
 	record atomic.Pointer[restorepb.Incarnation]
 	growth atomic.Pointer[restorepb.Growth]
+	// leaseFleet is nil without nodes, and below feature.Version5.
+	leaseFleet atomic.Pointer[restorepb.LeaseFleet]
 
 	lastFullBackup, lastRestorePoint backupTime
 	// unlistedNodes has the alias of each node that may hold pieces which only the lost
@@ -46,7 +48,9 @@ func (module *incarnationModule) Load(store kv.Reader) error {
 		}
 	}
 	module.record.Store(record)
-	return errors.Join(module.loadGrowth(store), module.loadBackupTimes(store), module.unlistedNodes.load(store))
+	return errors.Join(
+		module.loadGrowth(store), module.loadLeaseFleet(store), module.loadBackupTimes(store), module.unlistedNodes.load(store),
+	)
 }
 
 func (module *incarnationModule) Apply(change *Change, command *restorepb.Command) (any, error) {
@@ -104,6 +108,8 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 	case *restorepb.Command_RecordOneCoordinator:
 		module.recordOneCoordinator(change, operation.RecordOneCoordinator)
 		return nil, nil
+	case *restorepb.Command_SetLeaseFleet:
+		return module.setLeaseFleet(change, operation.SetLeaseFleet), nil
 	case *restorepb.Command_VoidChallenges:
 		return module.voidChallenges(change, operation.VoidChallenges)
 	case *restorepb.Command_ConfirmIncarnation:

@@ -71,6 +71,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		node.Facts |= uint32(fleet.Suspended)
 		change.countOutdatedTicket()
 	}
+	state.incarnation.observeJoin(change)
 	state.counters.LastAlias++
 	change.putNode(node)
 	change.updateProfileFacts(node)

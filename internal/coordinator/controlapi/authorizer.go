@@ -151,7 +151,7 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 			len(accessKeys), len(secrets), rpcerror.ErrUnauthenticated)
 	}
 	var identity Identity
-	err := authorizer.replica.confirmDenial(ctx, func() (err error) {
+	err := authorizer.confirmCredential(ctx, func() (err error) {
 		if identity, err = authorizer.findIdentity(accessKeys[0]); err != nil {
 			return err
 		}
@@ -163,7 +163,7 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 		}
 		return checkPermission(identity)
 	})
-	// Every commit has one of these, also that of an upload.
+	// A trial restore answers only reads. Every commit has one of these kinds, also that of an upload.
 	if err == nil && (access == AccessWrite || access == AccessAddition || access == AccessDeleteMarker) {
 		err = authorizer.lease.checkValid()
 	}

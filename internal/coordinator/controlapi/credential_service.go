@@ -15,7 +15,7 @@ func (service credentialService) GetCredential(
 	ctx context.Context, request *controlpb.GetCredentialRequest,
 ) (*controlpb.GetCredentialResponse, error) {
 	var identity Identity
-	err := service.replica.confirmDenial(ctx, func() (err error) {
+	err := service.authorizer.confirmCredential(ctx, func() (err error) {
 		identity, err = service.authorizer.findIdentity(request.AccessKey)
 		return err
 	})

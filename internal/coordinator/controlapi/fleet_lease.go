@@ -1,20 +1,64 @@
 package controlapi
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/bootclock"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-var errFleetLeaseExpired = fmt.Errorf("writes are refused, because too few nodes have been in contact "+
+var errFleetLeaseExpired = fmt.Errorf("requests are refused, because too few nodes have been in contact "+
 	"within node.offline_timeout and a restored cluster may have replaced this one: %w", rpcerror.ErrUnavailable)
 
-// fleetLease is this coordinator's copy of the result of liveness.Tracker.GetFleetLease. It stops the
-// writes of coordinators that a restore or an override has superseded without reaching them.
+// termLease is the leader's fleet lease, in the time of its liveness.Tracker. A change of the fleet does not shorten it.
+type termLease struct {
+	// confirmedAt is the last time at which a quorum followed the cluster, if isConfirmed.
+	isConfirmed bool
+	confirmedAt time.Duration
+}
+
+// extendBy takes a result of liveness.Tracker.GetFleetLease.
+func (lease *termLease) extendBy(duration time.Duration, values settings.Values, now time.Duration) {
+	if duration > lease.getRemaining(values, now) {
+		lease.isConfirmed = true
+		lease.confirmedAt = now + duration - settings.NodeOfflineTimeout.Get(values)
+	}
+}
+
+func (lease *termLease) getRemaining(values settings.Values, now time.Duration) time.Duration {
+	if !lease.isConfirmed {
+		return 0
+	}
+	return max(lease.confirmedAt+settings.NodeOfflineTimeout.Get(values)-now, 0)
+}
+
+// updateLeaseFleet makes the joins and departures of nodes count. The caller must have held the lease after it read
+// nodes. It does not retry: the next evaluation calls it again.
+func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, nodes *fleet.Table) {
+	group := leader.replica.group
+	recorded, isRecorded := leader.replica.state.GetLeaseFleet(nodes)
+	expected := fleet.NewLeaseFleet(nodes)
+	if group.GetFeatureVersion() < feature.Version5 || expected.LastAlias == 0 || (isRecorded && recorded == expected) {
+		return
+	}
+	if _, err := control.Propose(ctx, group, control.TagIncarnation, restorepb.NewLeaseFleetCommand(expected)); err != nil {
+		leader.logger.Debug("the nodes of the fleet lease were not replicated", "error", err)
+	}
+}
+
+// fleetLease is this coordinator's copy of the termLease. It stops the answers of coordinators that a restore or an
+// override has superseded without reaching them.
 type fleetLease struct {
 	fleet fleet.Source
 	// grant is nil before the first extension.
@@ -22,6 +66,7 @@ type fleetLease struct {
 }
 
 type leaseGrant struct {
+	// requestedAt is a time of bootclock.
 	requestedAt time.Time
 	duration    time.Duration
 }
@@ -41,7 +86,7 @@ func (lease *fleetLease) recordGrant(grant leaseGrant) {
 
 func (lease *fleetLease) getRemaining() time.Duration {
 	if grant := lease.grant.Load(); grant != nil {
-		return time.Until(lease.getExpiry(*grant))
+		return lease.getExpiry(*grant).Sub(bootclock.Now())
 	}
 	return 0
 }
@@ -54,6 +99,18 @@ func (lease *fleetLease) checkValid() error {
 		return nil // No node has joined yet.
 	}
 	return errFleetLeaseExpired
+}
+
+// confirmCredential is replica.confirmDenial for a customer's request. Without the lease it returns no result of check,
+// because a restored cluster may have revoked or created the key, and changed anything that the request reads.
+func (authorizer *Authorizer) confirmCredential(ctx context.Context, check func() error) error {
+	err := authorizer.replica.confirmDenial(ctx, check)
+	// A trial restore has no nodes, and is not the cluster of any customer.
+	isTrial := authorizer.replica.state.GetIncarnationRecord().GetIsTrial()
+	if isTrial || errors.Is(err, controlerror.ErrAccessLocked) || errors.Is(err, rpcerror.ErrUnavailable) {
+		return err
+	}
+	return cmp.Or(authorizer.lease.checkValid(), err)
 }
 
 // CheckFleetLease returns rpcerror.ErrUnavailable while this coordinator must not start a customer's write.

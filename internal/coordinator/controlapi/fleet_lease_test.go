@@ -6,18 +6,23 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/controltest"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 func (f *fixture) authorizeWrite(coordinator controltest.Coordinator, key admin.Key, bucket uint64) error {
@@ -33,7 +38,7 @@ func (f *fixture) waitForRefusedWrites(key admin.Key, bucket uint64) {
 	})
 }
 
-func TestWritesNeedTheHeartbeatsOfTheFleet(t *testing.T) {
+func TestCustomersNeedTheHeartbeatsOfTheFleet(t *testing.T) {
 	f := newFixture(t, controltest.Options{})
 	f.allowLoopbackNodes("1s")
 	key := f.createCustomer("owner")
@@ -41,13 +46,103 @@ func TestWritesNeedTheHeartbeatsOfTheFleet(t *testing.T) {
 	node, listener := f.joinNode()
 	f.waitForRefusedWrites(key, bucket)
 	f.createBucket(key, "logs", rpcerror.ErrUnavailable)
-	f.expectAccess(key, bucket, controlapi.AccessRead, nil)
+	f.expectAccess(key, bucket, controlapi.AccessRead, rpcerror.ErrUnavailable)
+	// A restored cluster may have created the bucket and the key.
+	f.expectAccess(key, bucket+1, controlapi.AccessRead, rpcerror.ErrUnavailable)
+	f.expectAccess(admin.Key{AccessKey: "unknown"}, bucket, controlapi.AccessRead, rpcerror.ErrUnavailable)
 
-	testcheck.WaitUntil(t, "heartbeats allow writes again", func() bool {
+	f.sendHeartbeatsUntilWritable(node, listener, key, bucket)
+}
+
+func (f *fixture) sendHeartbeatsUntilWritable(node *testNode, listener net.Listener, key admin.Key, bucket uint64) {
+	testcheck.WaitUntil(f.t, "heartbeats allow writes", func() bool {
+		_, err := node.sendHeartbeat(f.t, listener, 1)
+		return errors.Join(err, f.authorizeWrite(f.Leader, key, bucket), f.authorizeWrite(f.Follower, key, bucket)) == nil
+	})
+}
+
+// requireRefusedWrites calls step for longer than a heartbeat needs to extend the lease.
+func (f *fixture) requireRefusedWrites(key admin.Key, bucket uint64, step func()) {
+	f.t.Helper()
+	for range 8 {
+		step()
+		expectError(f.t, "AuthorizeBucket", f.authorizeWrite(f.Leader, key, bucket), rpcerror.ErrUnavailable)
+	}
+}
+
+// startClusterWithoutLease returns a cluster whose only node counts for the lease, and has timed out.
+func startClusterWithoutLease(t *testing.T) (f *fixture, key admin.Key, bucket uint64, node *testNode, listener net.Listener) {
+	f = newFixture(t, controltest.Options{})
+	f.allowLoopbackNodes("2s")
+	key = f.createCustomer("owner")
+	bucket = f.createBucket(key, "photos", nil)
+	node, listener = f.joinNode()
+	testcheck.WaitUntil(t, "a heartbeat is accepted", func() bool {
 		_, err := node.sendHeartbeat(t, listener, 1)
-		err = errors.Join(err, f.authorizeWrite(f.Leader, key, bucket), f.authorizeWrite(f.Follower, key, bucket))
 		return err == nil
 	})
+	f.waitForRefusedWrites(key, bucket)
+	return f, key, bucket, node, listener
+}
+
+// A retransmitted heartbeat states the idle time at which it was sent, however late it arrives.
+func TestHeartbeatCountsFromWhenItWasSent(t *testing.T) {
+	f, key, bucket, node, listener := startClusterWithoutLease(t)
+	request := &nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: 1, ConnectionIdleNanos: 1}
+	controltest.Must(node.Heartbeat(t.Context(), request))
+	f.requireRefusedWrites(key, bucket, func() { time.Sleep(heartbeatSpacing) })
+
+	testcheck.WaitUntil(t, "a heartbeat after a long idle time allows writes", func() bool {
+		f.waitForRefusedWrites(key, bucket)
+		request.ConnectionIdleNanos = int64(time.Hour)
+		_, err := node.Heartbeat(t.Context(), request)
+		time.Sleep(time.Second)
+		return err == nil && f.authorizeWrite(f.Leader, key, bucket) == nil
+	})
+}
+
+func TestForwardedHeartbeatsCountFromWhenTheyWereSent(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	f.allowLoopbackNodes("1h")
+	node, _ := f.joinNode()
+	coordinators := f.NewRouter(pki.RoleCoordinator)
+	forwardHeartbeat := func(sentAt *controlpb.TermTime, age time.Duration) (answeredAt *controlpb.TermTime, hasHeartbeat bool) {
+		batch := &controlpb.ForwardHeartbeatsRequest{
+			Aliases: []uint32{f.Leader.State.FindNode(node.id).Alias}, InstanceIds: []uint64{1}, OmitsIncarnation: []bool{false},
+			FreeBytes: []int64{0}, UsedBytes: []int64{0}, TrashBytes: []int64{0},
+			SentAt: sentAt, ContactAges: []int64{int64(age)}, ConfirmationAges: []int64{int64(age)},
+		}
+		response := controltest.Must(router.CallMethod(t.Context(), coordinators, ids.ControlGroup,
+			controlpb.NewControlPeerClient, controlpb.ControlPeerClient.ForwardHeartbeats, batch))
+		return response.AnsweredAt, controltest.Must(f.Leader.Server.ListNodes(t.Context())).Nodes[0].HasHeartbeat
+	}
+	leaderTime, hasHeartbeat := forwardHeartbeat(&controlpb.TermTime{TermId: 2}, 0)
+	if hasHeartbeat {
+		t.Fatal("a batch for another leader has counted as a report")
+	}
+	if _, hasHeartbeat = forwardHeartbeat(leaderTime, time.Hour); hasHeartbeat {
+		t.Fatal("a heartbeat from before the term has counted as a report")
+	}
+	if _, hasHeartbeat = forwardHeartbeat(leaderTime, 0); !hasHeartbeat {
+		t.Fatal("a current heartbeat has not counted as a report")
+	}
+}
+
+func TestRetirementAndJoinsRestoreNoLeaseUntilTheOperatorRecounts(t *testing.T) {
+	f, key, bucket, _, lostListener := startClusterWithoutLease(t)
+	testcheck.RequireNoError(t, lostListener.Close())
+	testcheck.WaitUntil(t, "the node is offline and retired", func() bool {
+		return f.operator.RetireNodes(t.Context(), []admin.Member{f.getMember()}, "lost") == nil
+	})
+	f.requireRefusedWrites(key, bucket, func() { time.Sleep(heartbeatSpacing) })
+
+	node, listener := f.joinNode()
+	f.requireRefusedWrites(key, bucket, func() { _, _ = node.sendHeartbeat(t, listener, 1) })
+
+	view, _ := f.Leader.State.GetView()
+	recount := restorepb.NewLeaseFleetCommand(fleet.NewLeaseFleet(view.Nodes))
+	controltest.Must(control.Propose(t.Context(), f.Group, control.TagIncarnation, recount))
+	f.sendHeartbeatsUntilWritable(node, listener, key, bucket)
 }
 
 func TestLowerOfflineTimeoutShortensTheLease(t *testing.T) {

@@ -16,21 +16,11 @@ const (
 	fleetSizeBits = 6
 )
 
-// countLeaseNodes returns the argument of fleet.GetLeaseQuorum.
-func countLeaseNodes(view fleet.View) (nodeCount int) {
-	for node := range view.Nodes.AllNodes() {
-		if !node.Facts.IsFinal() {
-			nodeCount++
-		}
-	}
-	return nodeCount
-}
-
 // trackFleetSize keeps the count off the path of a heartbeat.
 func (server *Server) trackFleetSize(ctx context.Context) {
 	poll.RunNowAndAtEachTick(ctx, fleetSizeInterval, func() {
 		view, _ := server.replica.state.GetView()
-		server.fleetSize.Store(uint32(countLeaseNodes(view)))
+		server.fleetSize.Store(uint32(fleet.NewLeaseFleet(view.Nodes).NodeCount))
 	})
 }
 

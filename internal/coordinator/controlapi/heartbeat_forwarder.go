@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/bootclock"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -16,10 +17,10 @@ import (
 
 const (
 	forwardInterval = 100 * time.Millisecond
-	// suspectInterval limits the traffic for the list of suspects, which has up to 3 bytes for each.
-	suspectInterval = time.Second
+	// idleTimesInterval limits the traffic for liveness.IdleTimes, which has about 6 bytes for each node.
+	idleTimesInterval = time.Second
 	// maxBatchHeartbeats is above the heartbeats of 100,000 nodes in the timeout of
-	// one forward, and encodes to about 6 MB. Further heartbeats are refused.
+	// one forward, and encodes to about 8 MB. Further heartbeats are refused.
 	maxBatchHeartbeats = 200_000
 )
 
@@ -30,9 +31,12 @@ type heartbeatForwarder struct {
 	leader  *livenessLeader
 	logger  *slog.Logger
 	lease   *fleetLease
+	// leaderTime is from the leader's last response, which had arrived by leaderTimeReceivedAt. Only sendBatch uses them.
+	leaderTime           *controlpb.TermTime
+	leaderTimeReceivedAt time.Time
 
 	mutex   sync.Mutex
-	pending *controlpb.ForwardHeartbeatsRequest
+	pending heartbeatBatch
 	// isFailing holds from a failed forward until the next successful one.
 	isFailing bool
 	// duplicates has the refused instance of each node that runs twice.
@@ -43,35 +47,31 @@ func newHeartbeatForwarder(
 	replica *replica, leader *livenessLeader, lease *fleetLease, logger *slog.Logger,
 ) *heartbeatForwarder {
 	return &heartbeatForwarder{
-		replica: replica, leader: leader, lease: lease, logger: logger,
-		pending: &controlpb.ForwardHeartbeatsRequest{}, duplicates: map[ids.NodeAlias]uint64{},
+		replica: replica, leader: leader, lease: lease, logger: logger, duplicates: map[ids.NodeAlias]uint64{},
 	}
 }
 
-// enqueueHeartbeat fails while heartbeats do not reach the leader, so that the node
-// tries another coordinator before its timeout.
-func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbeat) error {
+// enqueueHeartbeat takes the result of peerauth.GetEarliestSendTime. It fails while heartbeats do not reach the leader,
+// so that the node tries another coordinator before its timeout.
+func (forwarder *heartbeatForwarder) enqueueHeartbeat(heartbeat liveness.Heartbeat, sentAt time.Time) error {
+	view, _ := forwarder.replica.state.GetView()
+	// A node below feature.Version5 does not state its idle time, so sentAt is the time of its previous heartbeat.
+	contactAt := sentAt.Add(min(bootclock.Now().Sub(sentAt), liveness.GetHeartbeatInterval(view.Settings)))
 	forwarder.mutex.Lock()
 	defer forwarder.mutex.Unlock()
-	batch := forwarder.pending
-	if forwarder.isFailing || len(batch.Aliases) >= maxBatchHeartbeats {
+	batch := &forwarder.pending
+	if forwarder.isFailing || len(batch.heartbeats) >= maxBatchHeartbeats {
 		return fmt.Errorf("this coordinator cannot forward heartbeats to the control leader: %w",
 			rpcerror.ErrUnavailable)
 	}
-	batch.Aliases = append(batch.Aliases, uint32(heartbeat.Alias))
-	batch.InstanceIds = append(batch.InstanceIds, heartbeat.InstanceID)
-	batch.FreeBytes = append(batch.FreeBytes, heartbeat.FreeBytes)
-	batch.UsedBytes = append(batch.UsedBytes, heartbeat.UsedBytes)
-	batch.TrashBytes = append(batch.TrashBytes, heartbeat.TrashBytes)
-	batch.OmitsIncarnation = append(batch.OmitsIncarnation, heartbeat.OmitsIncarnation)
-	batch.KnownFleetSizes = append(batch.KnownFleetSizes, heartbeat.KnownFleetSize)
+	batch.heartbeats = append(batch.heartbeats, receivedHeartbeat{Heartbeat: heartbeat, sentAt: sentAt, contactAt: contactAt})
 	return nil
 }
 
-func (forwarder *heartbeatForwarder) enqueueAcceptedOrder(alias ids.NodeAlias) {
+func (forwarder *heartbeatForwarder) enqueueAcceptedOrder(alias ids.NodeAlias, sentAt time.Time) {
 	forwarder.mutex.Lock()
 	defer forwarder.mutex.Unlock()
-	forwarder.pending.AcceptedOrderAliases = append(forwarder.pending.AcceptedOrderAliases, uint32(alias))
+	forwarder.pending.orders = append(forwarder.pending.orders, acceptedOrder{alias: alias, sentAt: sentAt})
 }
 
 // isDuplicate reports whether the leader has identified instance as a second process.
@@ -94,12 +94,15 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 	poll.RunNowAndAtEachTick(ctx, forwardInterval, func() {
 		forwarder.mutex.Lock()
 		batch, wasFailing := forwarder.pending, forwarder.isFailing
-		forwarder.pending = &controlpb.ForwardHeartbeatsRequest{}
+		forwarder.pending = heartbeatBatch{}
 		forwarder.mutex.Unlock()
-		sentAt := time.Now()
-		suspects := forwarder.leader.suspects.Load()
-		batch.ListsSuspects = suspects == nil || sentAt.Sub(suspects.receivedAt) >= suspectInterval
-		response, err := forwarder.sendBatch(ctx, batch)
+		sentAt := bootclock.Now()
+		inherited := forwarder.leader.idleTimes.Load()
+		listsIdleTimes := inherited == nil || sentAt.Sub(inherited.receivedAt) >= idleTimesInterval
+		response, isRecorded, err := forwarder.sendBatch(ctx, batch, listsIdleTimes)
+		if err == nil && !isRecorded {
+			response, _, err = forwarder.sendBatch(ctx, batch, listsIdleTimes)
+		}
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			forwarder.logger.Warn("heartbeats do not reach the control leader", "error", err)
 		}
@@ -111,11 +114,13 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 			return
 		}
 		forwarder.lease.recordGrant(leaseGrant{requestedAt: sentAt, duration: time.Duration(response.GetFleetLeaseNanos())})
-		if batch.ListsSuspects {
-			forwarder.leader.suspects.Store(&suspectList{receivedAt: time.Now(), aliases: response.SuspectAliases})
+		if listsIdleTimes {
+			forwarder.leader.idleTimes.Store(&receivedIdleTimes{receivedAt: bootclock.Now(), IdleTimes: liveness.IdleTimes{
+				Aliases: response.IdleAliases, Milliseconds: response.IdleMilliseconds, UnprobedTermCount: response.UnprobedTermCount,
+			}})
 		}
-		for _, alias := range batch.Aliases {
-			delete(forwarder.duplicates, ids.NodeAlias(alias))
+		for _, heartbeat := range batch.heartbeats {
+			delete(forwarder.duplicates, heartbeat.Alias)
 		}
 		for alias, instance := range response.DuplicateInstances {
 			forwarder.duplicates[ids.NodeAlias(alias)] = instance
@@ -123,14 +128,33 @@ func (forwarder *heartbeatForwarder) forwardBatches(ctx context.Context) {
 	})
 }
 
-func (forwarder *heartbeatForwarder) sendBatch(
-	ctx context.Context, batch *controlpb.ForwardHeartbeatsRequest,
+// sendBatch dates batch by the leader's clock, because the request may wait for a leader or be retransmitted. A leader
+// of another term cannot date it, and only returns its time.
+func (forwarder *heartbeatForwarder) sendBatch(ctx context.Context, batch heartbeatBatch, listsIdleTimes bool,
+) (response *controlpb.ForwardHeartbeatsResponse, isRecorded bool, err error) {
+	now := bootclock.Now()
+	request := batch.newRequest(now)
+	request.ListsSuspects = listsIdleTimes
+	request.SentAt = &controlpb.TermTime{}
+	if known := forwarder.leaderTime; known != nil {
+		request.SentAt = &controlpb.TermTime{TermId: known.TermId, Nanos: known.Nanos + int64(now.Sub(forwarder.leaderTimeReceivedAt))}
+	}
+	if response, err = forwarder.callLeader(ctx, request); err != nil {
+		return nil, false, err
+	}
+	forwarder.leaderTime = response.AnsweredAt
+	forwarder.leaderTimeReceivedAt = bootclock.Now()
+	return response, response.AnsweredAt == nil || response.AnsweredAt.TermId == request.SentAt.TermId, nil
+}
+
+func (forwarder *heartbeatForwarder) callLeader(
+	ctx context.Context, request *controlpb.ForwardHeartbeatsRequest,
 ) (*controlpb.ForwardHeartbeatsResponse, error) {
-	if response, err := forwarder.leader.recordHeartbeats(batch); err == nil {
+	if response, err := forwarder.leader.recordHeartbeats(request); err == nil {
 		return response, nil
 	}
 	view, _ := forwarder.replica.state.GetView()
 	ctx, cancel := context.WithTimeout(ctx, liveness.GetHeartbeatInterval(view.Settings))
 	defer cancel()
-	return callPeer(ctx, forwarder.replica.router, controlpb.ControlPeerClient.ForwardHeartbeats, batch)
+	return callPeer(ctx, forwarder.replica.router, controlpb.ControlPeerClient.ForwardHeartbeats, request)
 }

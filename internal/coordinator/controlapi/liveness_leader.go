@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/base/bootclock"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
@@ -39,31 +40,33 @@ type livenessLeader struct {
 	hooks   *NodeHooks
 	// term is nil on a follower.
 	term atomic.Pointer[livenessTerm]
-	// suspects is the last list of any leader, or nil. The next term on this coordinator continues their timeouts.
-	suspects atomic.Pointer[suspectList]
+	// idleTimes is the last list of any leader, or nil. The next term on this coordinator continues its timeouts.
+	idleTimes atomic.Pointer[receivedIdleTimes]
 }
 
-type suspectList struct {
+type receivedIdleTimes struct {
+	liveness.IdleTimes
 	receivedAt time.Time
-	aliases    []uint32
 }
 
 // livenessTerm is the soft state of one term.
 type livenessTerm struct {
+	// id is controlpb.TermTime.TermId.
+	id uint64
+	// startedAt is a time of bootclock, so that no lease outlasts a suspension of the machine.
 	startedAt time.Time
 	probes    *probeExchange
 
 	mutex   sync.Mutex
 	tracker liveness.Tracker
-	// leaseExpiresAt is the end of the fleet lease, in the time of tracker.
-	leaseExpiresAt time.Duration
+	lease   termLease
 }
 
 // withTracker calls visit with exclusive access and the current time of the term.
 func (term *livenessTerm) withTracker(visit func(tracker *liveness.Tracker, now time.Duration)) {
 	term.mutex.Lock()
 	defer term.mutex.Unlock()
-	visit(&term.tracker, time.Since(term.startedAt))
+	visit(&term.tracker, bootclock.Now().Sub(term.startedAt))
 }
 
 func (leader *livenessLeader) getTerm() (*livenessTerm, error) {
@@ -83,50 +86,58 @@ func (leader *livenessLeader) recordHeartbeats(
 	if err != nil {
 		return nil, err
 	}
-	count := len(batch.Aliases)
-	if len(batch.FreeBytes) != count || len(batch.UsedBytes) != count || len(batch.InstanceIds) != count ||
-		len(batch.TrashBytes) != count || len(batch.OmitsIncarnation) != count {
-		return nil, fmt.Errorf("heartbeat batch has arrays of different lengths, expected %d each: %w",
-			count, rpcerror.ErrInvalidArgument)
+	if err := validateBatch(batch); err != nil {
+		return nil, err
 	}
 	view, _ := leader.replica.state.GetView()
-	response := &controlpb.ForwardHeartbeatsResponse{DuplicateInstances: map[uint32]uint64{}}
+	response := &controlpb.ForwardHeartbeatsResponse{}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
-		response.FleetLeaseNanos = new(int64(max(term.leaseExpiresAt-now, 0)))
-		for _, alias := range batch.AcceptedOrderAliases {
-			if view.Nodes.GetNode(ids.NodeAlias(alias)) != nil {
-				tracker.RecordAcceptedOrder(ids.NodeAlias(alias), now-getProbeTimeout(view.Settings), now)
-			}
+		response.AnsweredAt = &controlpb.TermTime{TermId: term.id, Nanos: int64(now)}
+		response.FleetLeaseNanos = new(int64(term.lease.getRemaining(view.Settings, now)))
+		switch sentAt := batch.SentAt; {
+		case sentAt == nil:
+			response.DuplicateInstances = recordBatch(tracker, batch, 0, view, now)
+		case sentAt.TermId == term.id:
+			response.DuplicateInstances = recordBatch(tracker, batch, max(now-time.Duration(sentAt.Nanos), 0), view, now)
 		}
 		if batch.ListsSuspects {
-			response.SuspectAliases = tracker.ListSuspects(view, now)
-		}
-		for index, alias := range batch.Aliases {
-			if view.Nodes.GetNode(ids.NodeAlias(alias)) == nil {
-				continue
-			}
-			heartbeat := liveness.Heartbeat{
-				Alias: ids.NodeAlias(alias), InstanceID: batch.InstanceIds[index],
-				FreeBytes: batch.FreeBytes[index], UsedBytes: batch.UsedBytes[index], TrashBytes: batch.TrashBytes[index],
-				OmitsIncarnation: batch.OmitsIncarnation[index],
-			}
-			if index < len(batch.KnownFleetSizes) {
-				heartbeat.KnownFleetSize = batch.KnownFleetSizes[index]
-			}
-			if instance, isDuplicated := tracker.RecordHeartbeat(heartbeat, view.Settings, now); isDuplicated {
-				response.DuplicateInstances[alias] = instance
-			}
+			idleTimes := tracker.ListIdleTimes(view, now)
+			response.IdleAliases = idleTimes.Aliases
+			response.IdleMilliseconds = idleTimes.Milliseconds
+			response.UnprobedTermCount = idleTimes.UnprobedTermCount
 		}
 	})
 	return response, nil
 }
 
+// recordBatch returns controlpb.ForwardHeartbeatsResponse.DuplicateInstances.
+func recordBatch(
+	tracker *liveness.Tracker, batch *controlpb.ForwardHeartbeatsRequest, batchAge time.Duration, view fleet.View, now time.Duration,
+) (duplicateInstances map[uint32]uint64) {
+	for index, alias := range batch.AcceptedOrderAliases {
+		if view.Nodes.GetNode(ids.NodeAlias(alias)) != nil {
+			orderAge := time.Duration(getElementOr(batch.AcceptedOrderAges, index, int64(getProbeTimeout(view.Settings))))
+			tracker.RecordAcceptedOrder(ids.NodeAlias(alias), now-batchAge-orderAge, now)
+		}
+	}
+	duplicateInstances = map[uint32]uint64{}
+	for index, alias := range batch.Aliases {
+		if view.Nodes.GetNode(ids.NodeAlias(alias)) == nil {
+			continue
+		}
+		if instance, isDuplicated := tracker.RecordHeartbeat(decodeHeartbeat(batch, index, batchAge), view.Settings, now); isDuplicated {
+			duplicateInstances[alias] = instance
+		}
+	}
+	return duplicateInstances
+}
+
 func (leader *livenessLeader) newTerm() *livenessTerm {
-	term := &livenessTerm{startedAt: time.Now(), probes: newProbeExchange()}
+	term := &livenessTerm{id: rand.Uint64() | 1, startedAt: bootclock.Now(), probes: newProbeExchange()}
 	view, _ := leader.replica.state.GetView()
-	suspects := leader.suspects.Load()
-	if suspects != nil && time.Since(suspects.receivedAt) < settings.NodeOfflineTimeout.Get(view.Settings) {
-		term.tracker.InheritSuspects(suspects.aliases, view)
+	inherited := leader.idleTimes.Load()
+	if inherited != nil && term.startedAt.Sub(inherited.receivedAt) < settings.NodeOfflineTimeout.Get(view.Settings) {
+		term.tracker.InheritIdleTimes(inherited.IdleTimes, view)
 	}
 	return term
 }
@@ -149,15 +160,20 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		view, _ := state.GetView()
 		var update *controlpb.UpdateLiveness
 		var sample []uint32
+		var probeSpeedup int
+		var hasLease bool
+		leaseFleet, _ := state.GetLeaseFleet(view.Nodes)
 		term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 			update, sample = tracker.Evaluate(view, now, random)
-			term.leaseExpiresAt = now + tracker.GetFleetLease(view, now)
+			probeSpeedup = tracker.GetProbeSpeedup()
+			term.lease.extendBy(tracker.GetFleetLease(view, leaseFleet, now), view.Settings, now)
+			hasLease = term.lease.getRemaining(view.Settings, now) > 0
 			spaces.AddUpdates(update, view, tracker, now)
 		})
 		if len(sample) > 0 && isProbing.CompareAndSwap(false, true) {
 			probes.Go(func() {
 				defer isProbing.Store(false)
-				leader.probeSample(ctx, term, view, sample)
+				leader.probeSample(ctx, term, view, sample, probeSpeedup)
 			})
 		}
 		outages.AddTransitions(update, view, state.GetNode, group.GetTime())
@@ -171,6 +187,9 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		}
 		if proto.Size(update) > 0 {
 			leader.proposeUpdate(ctx, update)
+		}
+		if hasLease {
+			leader.updateLeaseFleet(ctx, view.Nodes)
 		}
 	})
 }
@@ -195,8 +214,10 @@ func (leader *livenessLeader) proposeUpdate(ctx context.Context, update *control
 
 // probeSample has the workers and this coordinator dial sample. The coordinator's own
 // result decides alone if no worker reports within the round.
-func (leader *livenessLeader) probeSample(ctx context.Context, term *livenessTerm, view fleet.View, sample []uint32) {
-	dialTimeout := getProbeDialTimeout(view.Settings)
+func (leader *livenessLeader) probeSample(
+	ctx context.Context, term *livenessTerm, view fleet.View, sample []uint32, speedup int,
+) {
+	dialTimeout := getProbeDialTimeout(view.Settings) / time.Duration(speedup)
 	roundContext, cancelRound := context.WithTimeout(ctx, dialTimeout*3/2)
 	defer cancelRound()
 	dialContext, cancelDials := context.WithTimeout(ctx, dialTimeout)

@@ -17,7 +17,7 @@ func TestLongOfflineTimeoutDoesNotProlongAProbeRound(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 		leader := &livenessLeader{logger: slog.New(slog.DiscardHandler)}
 		term := &livenessTerm{startedAt: time.Now(), probes: newProbeExchange()}
-		leader.probeSample(t.Context(), term, fleet.View{Nodes: &fleet.Table{}, Settings: values}, []uint32{1})
+		leader.probeSample(t.Context(), term, fleet.View{Nodes: &fleet.Table{}, Settings: values}, []uint32{1}, 1)
 		if actual := time.Since(term.startedAt); actual > 30*time.Second {
 			t.Errorf("the round lasted %s, expected at most 30s", actual)
 		}

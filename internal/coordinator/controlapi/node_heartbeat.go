@@ -23,6 +23,8 @@ const maxHeartbeatInterval = 6 * time.Second
 func (service *nodeService) Heartbeat(
 	ctx context.Context, request *nodepb.HeartbeatRequest,
 ) (*nodepb.HeartbeatResponse, error) {
+	sentAt := peerauth.GetEarliestSendTime(ctx, time.Duration(request.ConnectionIdleNanos))
+	defer peerauth.RecordReply(ctx)
 	// The reply sets the node's clock, so a replica without a leader does not answer.
 	if err := service.replica.checkCurrent(ctx); err != nil {
 		return nil, err
@@ -48,7 +50,7 @@ func (service *nodeService) Heartbeat(
 	}
 	if service.forwarder.isDuplicate(alias, request.InstanceId) {
 		// The leader must still see this instance, to admit it once the other stops.
-		return nil, cmp.Or(service.forwarder.enqueueHeartbeat(heartbeat), errDuplicateInstance)
+		return nil, cmp.Or(service.forwarder.enqueueHeartbeat(heartbeat, sentAt), errDuplicateInstance)
 	}
 	response := service.newHeartbeatResponse(node)
 	response.SuccessorAuthorities = service.listMissingAuthorities(request.AuthorityCount)
@@ -72,7 +74,7 @@ func (service *nodeService) Heartbeat(
 	service.profiles.observeProfile(node, profile)
 	// A node that clients cannot find at its recorded address becomes offline.
 	if isReachable {
-		if err := service.forwarder.enqueueHeartbeat(heartbeat); err != nil {
+		if err := service.forwarder.enqueueHeartbeat(heartbeat, sentAt); err != nil {
 			return nil, err
 		}
 	}

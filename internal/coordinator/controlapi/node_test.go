@@ -97,7 +97,7 @@ func (f *fixture) joinNode() (*testNode, *testListener) {
 const heartbeatSpacing = 110 * time.Millisecond
 
 func (node *testNode) sendHeartbeat(
-	t *testing.T, listener net.Listener, instance uint64,
+	t testing.TB, listener net.Listener, instance uint64,
 ) (*nodepb.HeartbeatResponse, error) {
 	time.Sleep(heartbeatSpacing)
 	return node.Heartbeat(

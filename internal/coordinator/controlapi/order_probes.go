@@ -9,11 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/bootclock"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control/liveness"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
@@ -55,11 +57,11 @@ func getProbeTimeout(values settings.Values) time.Duration {
 	return settings.NodeOfflineTimeout.Get(values) / 3
 }
 
-// listProbeCandidates returns the reachable nodes. The only coordinator of a cluster may be a disk image from before
-// that cluster grew, which has kept the order key. So it probes only the nodes whose heartbeats it has accepted.
-func (server *Server) listProbeCandidates(view fleet.View) (nodes []*fleet.Node) {
+// listProbeCandidates returns the reachable nodes of leaseFleet. The only coordinator of a cluster may be a disk image from
+// before that cluster grew, which has kept the order key. So it probes only the nodes whose heartbeats it has accepted.
+func (server *Server) listProbeCandidates(view fleet.View, leaseFleet fleet.LeaseFleet) (nodes []*fleet.Node) {
 	for node := range view.Nodes.AllNodes() {
-		if node.Facts.IsReachable() {
+		if node.Facts.IsReachable() && leaseFleet.HasNode(node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -81,23 +83,24 @@ func (server *Server) listProbeCandidates(view fleet.View) (nodes []*fleet.Node)
 }
 
 // getOrderProbeCount returns a sample size that includes the lease quorum if half of the sample accepts its order.
-func getOrderProbeCount(view fleet.View) int {
-	return max(minOrderProbeCount, 2*fleet.GetLeaseQuorum(countLeaseNodes(view)))
+func getOrderProbeCount(leaseFleet fleet.LeaseFleet) int {
+	return max(minOrderProbeCount, 2*fleet.GetLeaseQuorum(leaseFleet.NodeCount))
 }
 
 func (server *Server) probeWithOrders(ctx context.Context) {
 	view, _ := server.replica.state.GetView()
-	nodes := server.listProbeCandidates(view)
+	leaseFleet, _ := server.replica.state.GetLeaseFleet(view.Nodes)
+	nodes := server.listProbeCandidates(view, leaseFleet)
 	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: 2 * maxConcurrentOrderProbes})
 	defer pool.Close()
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentOrderProbes)
-	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), getOrderProbeCount(view))] {
+	for _, index := range rand.Perm(len(nodes))[:min(len(nodes), getOrderProbeCount(leaseFleet))] {
 		if ctx.Err() != nil || !server.isLeaseLow(view.Settings) {
 			break
 		}
 		probes.Go(func() error {
-			sentAt := time.Now()
+			sentAt := bootclock.Now()
 			if server.acceptsOrder(ctx, pool, nodes[index]) {
 				server.recordAcceptedOrder(nodes[index].Alias, sentAt)
 			}
@@ -110,7 +113,7 @@ func (server *Server) probeWithOrders(ctx context.Context) {
 func (server *Server) recordAcceptedOrder(alias ids.NodeAlias, sentAt time.Time) {
 	term := server.liveness.term.Load()
 	if term == nil {
-		server.forwarder.enqueueAcceptedOrder(alias)
+		server.forwarder.enqueueAcceptedOrder(alias, sentAt)
 		return
 	}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
@@ -122,6 +125,7 @@ func (server *Server) recordAcceptedOrder(alias ids.NodeAlias, sentAt time.Time)
 func (server *Server) acceptsOrder(ctx context.Context, pool *piecerpc.Pool, node *fleet.Node) bool {
 	request := order.Order{
 		Action:     order.ActionGet,
+		Piece:      incarnation.NewProbePiece(server.replica.state.GetAnnouncedIncarnation()),
 		Expiry:     server.replica.group.GetTime().Add(probeOrderLifetime),
 		KeyVersion: node.KeyVersion,
 	}

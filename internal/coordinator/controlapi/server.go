@@ -78,7 +78,7 @@ type NodeHooks struct {
 // Server implements the services of packages controlpb and adminpb, and
 // nodepb.NodeService.
 type Server struct {
-	// fleetSize is the last result of countLeaseNodes.
+	// fleetSize is the last count of the nodes without a final fact.
 	fleetSize atomic.Uint32
 
 	// NodeHooks may be set before Run and before the first request.

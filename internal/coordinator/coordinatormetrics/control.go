@@ -26,7 +26,7 @@ var (
 	massSilence = describeMetric("nimbara_nodes_mass_silence",
 		"1 while over a third of the nodes send no heartbeats but answer probes.")
 	fleetLeaseExpired = describeMetric("nimbara_fleet_lease_expired",
-		"1 while writes are refused, because too few nodes are in contact.")
+		"1 while customers are refused, because too few nodes are in contact.")
 
 	repairThreshold = describeMetric("nimbara_repair_threshold", "The setting repair.threshold.")
 	urgentThreshold = describeMetric("nimbara_repair_urgent_threshold", "The setting repair.urgent_threshold.")

@@ -2,10 +2,10 @@ package fleet
 
 import "github.com/nimbara/nimbara/internal/model/ids"
 
-// GetLeaseQuorum returns how many of nodeCount nodes must follow a cluster for it to accept customers' writes:
-// a quarter, and at least as many as an upload needs, or a majority of a smaller fleet.
+// GetLeaseQuorum returns how many of nodeCount nodes must follow a cluster for it to answer customers:
+// a quarter, and at least as many as a download needs, or a majority of a smaller fleet.
 func GetLeaseQuorum(nodeCount int) int {
-	return max(getVersion3LeaseQuorum(nodeCount), nodeCount/4)
+	return max(min(nodeCount/2+1, ids.RequiredPieces), nodeCount/4)
 }
 
 func getVersion3LeaseQuorum(nodeCount int) int { return min(nodeCount/2+1, ids.MinimumCommitPieces) }
@@ -25,4 +25,33 @@ func GetVersion3UnlockQuorum(nodeCount int) int {
 func getOverlappingQuorum(nodeCount int, getLeaseQuorum func(nodeCount int) int) int {
 	grownCount := nodeCount + nodeCount/7
 	return grownCount - getLeaseQuorum(grownCount) + 1
+}
+
+// LeaseFleet is the nodes of which the fleet lease needs a quorum.
+type LeaseFleet struct {
+	// LastAlias is the highest alias that counts. A node with a final fact never does.
+	LastAlias ids.NodeAlias
+	// NodeCount is the argument of GetLeaseQuorum.
+	NodeCount int
+}
+
+// AddNode makes a node count.
+func (leaseFleet *LeaseFleet) AddNode(alias ids.NodeAlias, facts Facts) {
+	leaseFleet.LastAlias = max(leaseFleet.LastAlias, alias)
+	if !facts.IsFinal() {
+		leaseFleet.NodeCount++
+	}
+}
+
+// HasNode reports whether node counts.
+func (leaseFleet *LeaseFleet) HasNode(node *Node) bool {
+	return node.Alias <= leaseFleet.LastAlias && !node.Facts.IsFinal()
+}
+
+// NewLeaseFleet returns the LeaseFleet in which all of nodes count.
+func NewLeaseFleet(nodes *Table) (leaseFleet LeaseFleet) {
+	for node := range nodes.AllNodes() {
+		leaseFleet.AddNode(node.Alias, node.Facts)
+	}
+	return leaseFleet
 }

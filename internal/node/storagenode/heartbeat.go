@@ -42,6 +42,8 @@ type heartbeatLoop struct {
 	loggedAt     time.Time
 	hasWarned    bool
 	addressError string
+	// repliedAt is not before the last reply on the connection of client. It is zero before the first heartbeat.
+	repliedAt time.Time
 }
 
 // runHeartbeats returns nil when ctx ends, or an error if the node cannot ever join.
@@ -125,6 +127,10 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		Incarnation: uint64(n.incarnations.GetHighest()), KnownFleetSize: current.FleetSize,
 		AuthorityCount: uint32(len(n.getAuthorities())),
 	}
+	if !loop.repliedAt.IsZero() {
+		request.ConnectionIdleNanos = int64(time.Since(loop.repliedAt))
+	}
+	defer func() { loop.repliedAt = time.Now() }()
 	var firstReply sync.Once
 	return loop.client.runAttempts(ctx, current, newHeartbeatPolicy(current.OfflineTimeout),
 		func(ctx context.Context, connection *callstream.SerialClient) error {

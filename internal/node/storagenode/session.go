@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/atomicfile"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/incarnation"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -143,6 +144,9 @@ func (s *session) checkOrder(request *order.Order, action order.Action) piecerpc
 	key, status := s.findKey(request.KeyVersion)
 	if key == nil {
 		return status
+	}
+	if stated, isProbe := incarnation.ParseProbePiece(request.Piece); isProbe && stated < s.Incarnation {
+		return piecerpc.StatusInvalidOrder
 	}
 	return classifyOrderError(key.CheckOrder(request, action, s.getControlTime()))
 }

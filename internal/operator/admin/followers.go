@@ -21,9 +21,10 @@ const minQuorumTimeout = 15 * time.Second
 type followerCounts struct {
 	nodeCount     int
 	followerCount int
-	// knownFleetSize is the median of the fleet sizes that reporterCount followers have saved, or 0.
-	knownFleetSize int
-	reporterCount  int
+	// minKnownSize and maxKnownSize bound the fleet sizes that reporterCount followers have saved, without outliers.
+	// They are 0 without a report.
+	minKnownSize, maxKnownSize int
+	reporterCount              int
 }
 
 // countFollowers counts the nodes that have had a heartbeat since the control time startedAt.
@@ -45,15 +46,24 @@ func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts fo
 	counts.reporterCount = len(knownSizes)
 	if len(knownSizes) > 0 {
 		slices.Sort(knownSizes)
-		counts.knownFleetSize = int(knownSizes[len(knownSizes)/2])
+		// The lost history has changed its fleet only with a lease quorum, of which at least informedCount nodes follow.
+		// The other followers may have left it earlier.
+		informedCount := fleet.GetLeaseQuorum(counts.nodeCount) - (counts.nodeCount - counts.followerCount)
+		outlierCount := min(max(informedCount, 1)-1, (len(knownSizes)-1)/2)
+		counts.minKnownSize = int(knownSizes[outlierCount])
+		counts.maxKnownSize = int(knownSizes[len(knownSizes)-1-outlierCount])
 	}
 	return counts
 }
 
 // checkUnlockQuorum fails unless the nodes that do not follow are too few for a fleet lease in the lost history.
 func checkUnlockQuorum(counts followerCounts) error {
-	fleetSize := max(counts.nodeCount, counts.knownFleetSize)
+	fleetSize := max(counts.nodeCount, counts.maxKnownSize)
 	quorum := fleet.GetUnlockQuorum(fleetSize)
+	if counts.minKnownSize != 0 {
+		// The lost history needs fewer nodes if it has retired some, which may follow this cluster.
+		quorum = max(quorum, counts.nodeCount-fleet.GetLeaseQuorum(counts.minKnownSize)+1)
+	}
 	// Only a cluster at feature.Version4 announces its size, and a few nodes could report one falsely.
 	mayRunVersion3 := counts.reporterCount < ids.MinimumCommitPieces
 	if version3Quorum := fleet.GetVersion3UnlockQuorum(fleetSize); mayRunVersion3 && version3Quorum > quorum {

@@ -1,6 +1,10 @@
 package admin
 
 import (
+	"context"
+
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -18,7 +22,23 @@ func (status *Status) addNodeContactAlerts(nodes *adminpb.ListNodesResponse, inc
 	}
 	if nodes.IsFleetLeaseExpired {
 		status.addCriticalAlert("fleet_lease_expired",
-			"writes are refused, because too few nodes have been in contact within %s",
+			"customers are refused, because too few nodes have been in contact within %s; if the others are lost for good "+
+				`and no restore has replaced this cluster, retire them and run "nimbara admin access recount-fleet"`,
 			settings.NodeOfflineTimeout.GetName())
 	}
+}
+
+// RecountFleet bases the fleet lease on the present nodes, which the cluster does by itself only while it has the lease.
+// It is the operator's statement that no restore or override has superseded the cluster.
+func (client *Client) RecountFleet(ctx context.Context) (leaseFleet fleet.LeaseFleet, err error) {
+	list, err := callControl(ctx, client, adminpb.NewAdminClient, adminpb.AdminClient.ListNodes, &adminpb.ListNodesRequest{})
+	if err != nil {
+		return leaseFleet, err
+	}
+	for _, node := range list.Nodes {
+		leaseFleet.AddNode(ids.NodeAlias(node.Record.GetAlias()), fleet.Facts(node.Record.GetFacts()))
+	}
+	_, err = callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.ExecuteCommand, restorepb.NewLeaseFleetCommand(leaseFleet))
+	return leaseFleet, err
 }

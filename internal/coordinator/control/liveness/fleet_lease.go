@@ -11,35 +11,33 @@ import (
 // leaseBucketCount is the resolution of the lease, which is rounded down by at most node.offline_timeout divided by it.
 const leaseBucketCount = 256
 
-// GetFleetLease returns the time after now for which the cluster may acknowledge customers' writes.
+// GetFleetLease returns the time after now for which the cluster may answer customers.
 //
-// The lease ends node.offline_timeout after the cluster last heard from fleet.GetLeaseQuorum nodes. The others
-// may have moved to a restored cluster, whose unlock waits for that long.
-func (tracker *Tracker) GetFleetLease(view fleet.View, now time.Duration) time.Duration {
+// The lease ends node.offline_timeout after fleet.GetLeaseQuorum nodes of leaseFleet last followed the cluster. The
+// others may have moved to a restored cluster, whose unlock waits for that long.
+func (tracker *Tracker) GetFleetLease(view fleet.View, leaseFleet fleet.LeaseFleet, now time.Duration) time.Duration {
 	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
+	if leaseFleet.NodeCount == 0 {
+		return timeout
+	}
 	bucketWidth := timeout/leaseBucketCount + 1
 	// buckets is a histogram of the confirmation ages below timeout.
 	var buckets [leaseBucketCount]struct {
 		nodeCount int
 		maxAge    time.Duration
 	}
-	nodeCount := 0
 	for node := range view.Nodes.AllNodes() {
-		if node.Facts.IsFinal() {
+		if !leaseFleet.HasNode(node) {
 			continue
 		}
-		nodeCount++
-		confirmedAt, isConfirmed := tracker.getNode(node.Alias, now).getConfirmationTime()
-		if age := max(now-confirmedAt, 0); isConfirmed && age < timeout {
+		state := tracker.getNode(node.Alias, now)
+		if age := max(now-state.confirmedAt, 0); state.isConfirmed && age < timeout {
 			bucket := &buckets[age/bucketWidth]
 			bucket.nodeCount++
 			bucket.maxAge = max(bucket.maxAge, age)
 		}
 	}
-	if nodeCount == 0 {
-		return timeout
-	}
-	missingCount := fleet.GetLeaseQuorum(nodeCount)
+	missingCount := fleet.GetLeaseQuorum(leaseFleet.NodeCount)
 	for _, bucket := range buckets {
 		missingCount -= bucket.nodeCount
 		if missingCount <= 0 {
@@ -51,15 +49,12 @@ func (tracker *Tracker) GetFleetLease(view fleet.View, now time.Duration) time.D
 
 // RecordAcceptedOrder records that a node has accepted an order of this cluster, sent at sentAt.
 func (tracker *Tracker) RecordAcceptedOrder(alias ids.NodeAlias, sentAt, now time.Duration) {
-	if node := tracker.getNode(alias, now); node.orderAcceptedAt == 0 || sentAt > node.orderAcceptedAt {
-		node.orderAcceptedAt = sentAt
-	}
+	tracker.getNode(alias, now).recordConfirmation(sentAt)
 }
 
-// getConfirmationTime returns the last time at which the node is known to have followed this cluster.
-func (node *nodeState) getConfirmationTime() (confirmedAt time.Duration, isConfirmed bool) {
-	if node.HasHeartbeat && !node.omitsIncarnation {
-		return max(node.LastContactAt, node.orderAcceptedAt), true
+func (node *nodeState) recordConfirmation(confirmedAt time.Duration) {
+	if !node.isConfirmed || confirmedAt > node.confirmedAt {
+		node.isConfirmed = true
+		node.confirmedAt = confirmedAt
 	}
-	return node.orderAcceptedAt, node.orderAcceptedAt != 0
 }

@@ -19,7 +19,9 @@ func TestFleetLeaseNeedsTheLeaseQuorum(t *testing.T) {
 		{1000, 250, 0, 20 * time.Second},
 		{1000, 249, 0, 0},
 		{140, 35, 0, 20 * time.Second},
-		{100, 34, 0, 0},
+		{140, 34, 0, 0},
+		{100, 29, 0, 20 * time.Second},
+		{100, 28, 0, 0},
 		{1000, 1000, fleet.Full, 20 * time.Second},
 		{40, 21, 0, 20 * time.Second},
 		{40, 20, 0, 0},
@@ -37,7 +39,7 @@ func TestFleetLeaseNeedsTheLeaseQuorum(t *testing.T) {
 			}
 		}
 		view.Nodes = new(fleet.Table).WithChanges(1, nodes)
-		if actual := tracker.GetFleetLease(view, now); actual != test.expected {
+		if actual := tracker.GetFleetLease(view, fleet.NewLeaseFleet(view.Nodes), now); actual != test.expected {
 			t.Errorf("the lease of %+v is %s, expected %s", test, actual, test.expected)
 		}
 	}
@@ -48,11 +50,11 @@ func TestNodeThatOmitsItsIncarnationExtendsTheLeaseOnlyByAnOrder(t *testing.T) {
 	var tracker Tracker
 	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1}})}
 	tracker.RecordHeartbeat(Heartbeat{Alias: 1, OmitsIncarnation: true}, view.Settings, now)
-	if actual := tracker.GetFleetLease(view, now); actual != 0 {
+	if actual := tracker.GetFleetLease(view, fleet.NewLeaseFleet(view.Nodes), now); actual != 0 {
 		t.Errorf("the lease is %s after a heartbeat, expected 0s", actual)
 	}
 	tracker.RecordAcceptedOrder(1, now, now)
-	if actual := tracker.GetFleetLease(view, now); actual != 30*time.Second {
+	if actual := tracker.GetFleetLease(view, fleet.NewLeaseFleet(view.Nodes), now); actual != 30*time.Second {
 		t.Errorf("the lease is %s after an order, expected 30s", actual)
 	}
 }
@@ -68,7 +70,7 @@ func TestOnlyOneSideOfAPartitionedFleetAcceptsWrites(t *testing.T) {
 		for index, node := range nodes {
 			oldSide.RecordHeartbeat(Heartbeat{Alias: node.Alias}, view.Settings, 0)
 			restoredCount := nodeCount - index - 1
-			if oldSide.GetFleetLease(view, 0) > 0 && restoredCount >= fleet.GetUnlockQuorum(nodeCount) {
+			if oldSide.GetFleetLease(view, fleet.NewLeaseFleet(view.Nodes), 0) > 0 && restoredCount >= fleet.GetUnlockQuorum(nodeCount) {
 				t.Errorf("%d of %d nodes unlock a restore, while the others grant a lease", restoredCount, nodeCount)
 			}
 		}
@@ -87,7 +89,8 @@ func BenchmarkGetFleetLease(b *testing.B) {
 		tracker.RecordHeartbeat(Heartbeat{Alias: alias}, view.Settings, time.Duration(random.Int64N(int64(interval))))
 	}
 	view.Nodes = new(fleet.Table).WithChanges(1, nodes)
+	leaseFleet := fleet.NewLeaseFleet(view.Nodes)
 	for b.Loop() {
-		tracker.GetFleetLease(view, interval)
+		tracker.GetFleetLease(view, leaseFleet, interval)
 	}
 }

@@ -40,10 +40,14 @@ type Heartbeat struct {
 	OmitsIncarnation bool
 	// KnownFleetSize is that of nodepb.HeartbeatRequest.
 	KnownFleetSize uint32
+	// ConfirmationAge is at least the time since the node sent the heartbeat. ContactAge is an estimate of that time,
+	// which omits a delay of up to one heartbeat interval on the node's own link.
+	ConfirmationAge, ContactAge time.Duration
 }
 
 // NodeStatus is the soft state of one node. Times are those passed to the Tracker.
 type NodeStatus struct {
+	// HasHeartbeat holds once the node has sent one during this term.
 	HasHeartbeat bool
 	// LastContactAt is the time of the last heartbeat, or else that at which the tracker
 	// first saw the node.
@@ -63,11 +67,11 @@ type nodeState struct {
 	// failedProbe holds if no prober has reached the node since its last heartbeat.
 	failedProbe bool
 	reversals   uint8
-	// omitsIncarnation is that of the last heartbeat.
-	omitsIncarnation bool
-	// orderAcceptedAt is the start of the last call in which the node accepted an order, or 0.
-	orderAcceptedAt time.Duration
-	// inheritedIdleTime is a lower bound of the time without a heartbeat that an earlier leader has measured.
+	// confirmedAt is the last time at which the node is proven to have followed this cluster, if isConfirmed. It may
+	// precede the term.
+	isConfirmed bool
+	confirmedAt time.Duration
+	// inheritedIdleTime is a lower bound of the time without a heartbeat that the earlier leaders have measured.
 	inheritedIdleTime time.Duration
 	// fullAt is the last time at which the node reported too little space.
 	fullAt time.Duration
@@ -89,6 +93,10 @@ type Tracker struct {
 	confirmedUntil time.Duration
 	// isContradicted holds while silent nodes answer probes.
 	isContradicted bool
+	// hasMassTimeout holds while over a third of the online nodes are suspect, and hasProbed once a probe has ended.
+	hasMassTimeout, hasProbed bool
+	// unprobedTermCount is that of the inherited IdleTimes.
+	unprobedTermCount int
 }
 
 func (tracker *Tracker) getNode(alias ids.NodeAlias, now time.Duration) *nodeState {
@@ -120,6 +128,15 @@ func (tracker *Tracker) RecordHeartbeat(
 	heartbeat Heartbeat, values settings.Values, now time.Duration,
 ) (duplicate uint64, isDuplicated bool) {
 	node := tracker.getNode(heartbeat.Alias, now)
+	if !heartbeat.OmitsIncarnation {
+		node.recordConfirmation(now - heartbeat.ConfirmationAge)
+	}
+	contactAt := now - heartbeat.ContactAge
+	if contactAt < 0 {
+		// The node may have failed while there was no leader, so its state is still unknown.
+		node.inheritedIdleTime = 0
+		return node.newerInstance, node.IsDuplicated
+	}
 	if now-node.switchedAt > settings.NodeOfflineTimeout.Get(values) {
 		node.reversals = 0
 	}
@@ -134,8 +151,11 @@ func (tracker *Tracker) RecordHeartbeat(
 		node.lastInstance = instance
 		node.switchedAt = now
 	}
-	node.HasHeartbeat, node.LastContactAt, node.failedProbe = true, now, false
-	node.omitsIncarnation = heartbeat.OmitsIncarnation
+	if !node.HasHeartbeat || contactAt > node.LastContactAt {
+		node.LastContactAt = contactAt
+	}
+	node.HasHeartbeat = true
+	node.failedProbe = false
 	node.KnownFleetSize = heartbeat.KnownFleetSize
 	node.IsDuplicated = node.reversals >= duplicateReversals
 	if !node.IsDuplicated || heartbeat.InstanceID == node.olderInstance {
@@ -197,7 +217,9 @@ func (tracker *Tracker) Evaluate(
 		}
 	}
 
-	if 3*len(suspects) <= onlineCount {
+	tracker.hasMassTimeout = 3*len(suspects) > onlineCount
+	if !tracker.hasMassTimeout {
+		tracker.unprobedTermCount = 0
 		tracker.isContradicted = false
 		tracker.confirmedUntil = 0
 	} else if now >= tracker.confirmedUntil {
@@ -214,6 +236,7 @@ func (tracker *Tracker) Evaluate(
 
 // RecordProbe records which nodes of a sample from Evaluate any prober reached.
 func (tracker *Tracker) RecordProbe(sample, reachable []uint32, values settings.Values, now time.Duration) {
+	tracker.hasProbed = true
 	reachableCount := 0
 	for _, alias := range sample {
 		isReachable := slices.Contains(reachable, alias)

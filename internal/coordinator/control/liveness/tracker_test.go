@@ -33,6 +33,8 @@ type simulation struct {
 	sample               []uint32
 	sampledAt            time.Duration
 	probeCount           int
+	// termStart is the sum of the earlier terms. probeDuration is that of sample.
+	termStart, probeDuration time.Duration
 }
 
 func newSimulation(nodeCount int) *simulation {
@@ -60,13 +62,13 @@ func (s *simulation) advanceTime(duration time.Duration) {
 	for end := s.now + duration; s.now < end; {
 		s.now += tick
 		for node := range s.view.Nodes.AllNodes() {
-			if node.Alias > s.lastSilent && (s.now+time.Duration(node.Alias)*tick)%interval == 0 {
+			if node.Alias > s.lastSilent && (s.termStart+s.now+time.Duration(node.Alias)*tick)%interval == 0 {
 				s.tracker.RecordHeartbeat(
 					Heartbeat{Alias: node.Alias, InstanceID: 1, FreeBytes: freeBytes}, s.view.Settings, s.now,
 				)
 			}
 		}
-		if s.sample != nil && s.now-s.sampledAt >= probeTime {
+		if s.sample != nil && s.now-s.sampledAt >= s.probeDuration {
 			reachable := slices.DeleteFunc(slices.Clone(s.sample), func(alias uint32) bool {
 				return ids.NodeAlias(alias) <= s.lastDead
 			})
@@ -77,6 +79,7 @@ func (s *simulation) advanceTime(duration time.Duration) {
 		update, sample := s.tracker.Evaluate(s.view, s.now, s.random)
 		if s.sample == nil {
 			s.sample, s.sampledAt = sample, s.now
+			s.probeDuration = probeTime / time.Duration(s.tracker.GetProbeSpeedup())
 		}
 		s.updateFacts(update.Offline, fleet.Offline, 0)
 		s.updateFacts(update.Online, 0, fleet.Offline)

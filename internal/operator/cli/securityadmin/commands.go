@@ -31,7 +31,8 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		cli.NewGroup("certificate", "Revoke role certificates", newRevokeCommand(), newListCommand()),
-		cli.NewGroup("access", "End the lock that follows a restore or an override", newUnlockCommand()),
+		cli.NewGroup("access", "Admit customers again after a recovery or the loss of most nodes",
+			newUnlockCommand(), newRecountCommand()),
 		cli.NewGroup("order-key", "Rotate the key that authorizes access to pieces",
 			newRotateCommand(), newRotationStatusCommand()),
 		newSecretsCommand(), newLogCommand(),
