@@ -187,7 +187,8 @@ leads at least one group, and is restarted after its fault to end its probation.
 | Kind | Effect |
 | --- | --- |
 | `cut-control-link`, `cut-coordinator-link` | One link is cut: from a coordinator to the control leader, or between two other coordinators. |
-| `cut-gateway-coordinator`, `cut-worker-coordinator`, `cut-nodes-coordinator` | One coordinator is cut from one gateway, from one worker, or from all nodes. |
+| `cut-gateway-coordinator`, `cut-worker-coordinator`, `cut-nodes-coordinator` | One coordinator is cut from an eighth of the gateways, from half of the workers, or from all nodes. |
+| `cut-one-worker-coordinator` | One coordinator is cut from one worker, which must keep repairing. With three workers, that demotes nobody. |
 | `cut-worker-nodes`, `cut-worker-regions`, `cut-gateway-nodes` | A worker is cut from all nodes or from two regions, or a gateway from all nodes. |
 | `packet-loss` | A fifth of a coordinator's writes to any process wait for a retransmission timeout. TCP's congestion control is not modelled. |
 | `delay` | Everything that a coordinator sends takes 300 ms longer. |

@@ -91,8 +91,8 @@ A restore activates the newest generation in the secrets file, since the backup 
 
 ## Tests
 
-`TestRotationFailsNoRequestAndEndsTheEarlierSecrets` runs the procedure under traffic, and then tries each stolen secret. `-rotation.faults` adds two longer tests:
-a replaced, a frozen and a killed coordinator, nodes of all three releases, two rotations in a row, an override, and a restore of an earlier backup. The first run
+`TestRotationFailsNoRequestAndEndsTheEarlierSecrets` runs the procedure under traffic, and then tries each stolen secret. `rotation_faults_test.go` has two longer tests:
+a replaced, a frozen and a killed coordinator, nodes of every release, two rotations in a row, an override, and a restore of an earlier backup. The first run
 found that a router never polled for an unknown name, so an activation after the replacement of a coordinator was refused.
 
 ## A wrong master key

@@ -3,7 +3,6 @@ package deployment
 import (
 	"bytes"
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -20,8 +19,6 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
-
-var runsRotationFaults = flag.Bool("rotation.faults", false, "run the tests of rotations under faults, for about 6 minutes")
 
 // startReleasedNodes adds nodes of each released version, named node-old-VERSION-INDEX.
 func (site *site) startReleasedNodes(binaryDirectories map[uint32]string, firstIndex, count int) {
@@ -99,14 +96,12 @@ func (cluster rotationSite) replaceCluster(backupDirectory string, coordinators 
 
 // It follows docs/security.md for a stolen coordinator, with the default timeouts and nodes of every release.
 func TestRotationUnderFaults(t *testing.T) {
-	if !*runsRotationFaults {
-		t.Skip("-rotation.faults is not set")
-	}
-	const nodeCount = 60 + 3*6
+	t.Parallel()
 	releases := map[uint32]string{}
 	for version := feature.Version1; version < feature.Latest; version++ {
 		releases[version] = getPreviousBinaryDirectory(t, version)
 	}
+	nodeCount := 60 + 6*len(releases)
 	site := newFleetSite(t)
 	hosts, store := site.startCluster([]string{"a", "b", "c", "d", "e"}, 60)
 	store.Close()
@@ -195,9 +190,7 @@ func TestRotationUnderFaults(t *testing.T) {
 }
 
 func TestRotationsWithWrongFilesAnEmptyDiskAndAnOverride(t *testing.T) {
-	if !*runsRotationFaults {
-		t.Skip("-rotation.faults is not set")
-	}
+	t.Parallel()
 	const startCommand = "nimbara coordinator --config cluster/c/nimbara.toml"
 	started := startRevocationSite(t, "a", "b", "c")
 	cluster := rotationSite{site: started.site, hosts: started.hosts}

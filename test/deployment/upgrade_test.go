@@ -122,10 +122,7 @@ type upgrade struct {
 func (cluster upgrade) runUnderTraffic(names []string, runStep func(name string)) {
 	const requestsPerStep, listingsPerStep = 100, 20
 	t := cluster.t
-	// These rates need about one core. The limits keep a machine without one from an overload, which is rightly refused.
-	options := workload.TrafficOptions{
-		WriteRate: 25, ReadRate: 50, ListRate: 20, MaxConcurrentRequests: 32, MaxConcurrentListings: 2, Seed: 1,
-	}
+	options := workload.TrafficOptions{WriteRate: 25, ReadRate: 50, ListRate: 20, Seed: 1}
 	traffic := workload.StartTraffic(t.Context(), cluster.objects, []workload.Store{cluster.store}, options)
 	for _, name := range names {
 		runStep(name)

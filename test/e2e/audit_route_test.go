@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/cli/ledgeradmin"
 	"github.com/nimbara/nimbara/internal/operator/clustersetup"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
@@ -89,6 +91,51 @@ func TestWorkersRouteDisqualifiesCheatersAndNoHonestNode(t *testing.T) {
 		t.Errorf("the honest node is %+v, expected it to be contained, without a failure", honest)
 	}
 	cluster.waitForNode(honestIndex, "unserving", func(report admin.NodeAudit) bool { return !report.Serving })
+
+	ledger := operatedCluster{Cluster: cluster.Cluster, t: t}
+	cluster.waitForInterval(honestIndex) // This period has the last time that was not deferred.
+	ledger.closeLedgerPeriod()
+	if paidTime, _ := cluster.waitForInterval(honestIndex); paidTime != 0 {
+		t.Errorf("the unserving node was paid for %s, expected its pay to be deferred", paidTime)
+	}
+	deferredPeriod := ledger.getStatement("nodes", ledger.closeLedgerPeriod()).Period
+	deferredTime := time.Duration(deferredPeriod.Milliseconds) * time.Millisecond
 	restoreRoute()
 	cluster.requireNoPenalty(wipedIndex, stallingIndex)
+	devtest.WaitUntil(t, func(context.Context) error {
+		if paidTime, periodTime := cluster.waitForInterval(honestIndex); paidTime < periodTime+deferredTime {
+			return fmt.Errorf("the node was paid for %s, expected the period's %s and the deferred %s", paidTime, periodTime, deferredTime)
+		}
+		return nil
+	})
+}
+
+// waitForInterval waits for the next accounting interval. It returns the length of the open period, and the time for
+// which that period pays the node at index, whose pieces must not change.
+func (cluster *auditCluster) waitForInterval(index int) (paidTime, periodTime time.Duration) {
+	t := cluster.t
+	ledger := operatedCluster{Cluster: cluster.Cluster, t: t}
+	earlierCount := ledger.getStatement("nodes", 0).Period.Intervals
+	var statement ledgeradmin.Statement
+	devtest.WaitUntil(t, func(context.Context) error {
+		statement = ledger.getStatement("nodes", 0)
+		if statement.Period.Intervals == earlierCount {
+			return fmt.Errorf("the period still has %d intervals", earlierCount)
+		}
+		return nil
+	})
+	id := cluster.nodes[index].NodeID
+	var pieceBytes uint64
+	cluster.waitForAllNodes("the piece bytes", nil, func(node admin.Node) bool {
+		if node.NodeID.String() == id {
+			pieceBytes = node.PieceBytes
+		}
+		return node.NodeID.String() != id || pieceBytes > 0
+	})
+	for _, line := range statement.Lines {
+		if line.Name == id {
+			paidTime = time.Duration(line.ByteMilliseconds.Uint64()/pieceBytes) * time.Millisecond
+		}
+	}
+	return paidTime, time.Duration(statement.Period.Milliseconds) * time.Millisecond
 }

@@ -12,15 +12,25 @@ import (
 
 // The replication simulation has the other causes. This one also needs a real gateway's reports.
 func TestCoordinatorThatAGatewayCannotReachGivesUpItsGroups(t *testing.T) {
-	t.Parallel()
+	runPartialFault(t, faults.NewOptions(), faults.KindGatewayLink)
+}
+
+// One worker of three is too few to demote the coordinator.
+func TestWorkerThatCannotReachOneCoordinatorKeepsRepairing(t *testing.T) {
 	options := faults.NewOptions()
+	options.WorkerCount = 3
+	runPartialFault(t, options, faults.KindOneWorkerLink)
+}
+
+func runPartialFault(t *testing.T, options faults.Options, kind schedule.Kind) {
+	t.Parallel()
 	options.Launch = devtest.Reserve(t)
 	options.ParentDirectory = t.TempDir()
 	options.Progress = t.Output()
 	options.HealTimeout = devtest.WaitTimeout
 	options.CoordinatorCount = 3
 	options.IsPartial = true
-	options.Kinds = []schedule.Kind{faults.KindGatewayLink}
+	options.Kinds = []schedule.Kind{kind}
 	options.Duration = 15 * time.Second
 	result, err := faults.Run(t.Context(), options)
 	testcheck.RequireNoError(t, err)

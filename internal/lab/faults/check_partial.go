@@ -1,14 +1,19 @@
 package faults
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/faults/schedule"
 	"github.com/nimbara/nimbara/internal/lab/faults/trace"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 )
 
 // The checks of a run with partial faults. Those of requests, latency, repair and leadership
@@ -28,6 +33,8 @@ const (
 	CheckPartialLeadership Check = "partial_leadership"
 	// CheckPartialReadiness requires that /ready fails on an unfit coordinator and on a gateway without nodes.
 	CheckPartialReadiness Check = "partial_readiness"
+	// CheckPartialWorker requires that a worker repairs while it cannot reach one coordinator, and afterwards.
+	CheckPartialWorker Check = "partial_worker"
 	// CheckObjectTime requires that no object has the time of the wrong clock.
 	CheckObjectTime Check = "object_time"
 )
@@ -98,6 +105,29 @@ func checkPartialOutcome(report *report, outcome *PartialOutcome, repairTransfer
 	if fault.makesTargetUnready {
 		expect(CheckPartialReadiness, outcome.UnreadyReason != "", "it reports that it is ready")
 	}
+}
+
+var storedJobsPattern = regexp.MustCompile(`nimbara_worker_jobs_total\{result="stored"\} (\S+)`)
+
+// checkFirstWorkerRepairs waits until that worker has stored another segment.
+func (r *run) checkFirstWorkerRepairs(ctx context.Context, period string) {
+	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	name := r.listNames(devcluster.RoleWorker)[0]
+	firstCount := ""
+	err := poll.WaitUntil(ctx, pollInterval, func() error {
+		page, err := r.environment.processes[name].FetchPage(ctx, "/metrics")
+		match := storedJobsPattern.FindStringSubmatch(page)
+		if match == nil {
+			return errors.Join(err, errors.New("its metrics lack the stored jobs"))
+		}
+		firstCount = cmp.Or(firstCount, match[1])
+		if match[1] == firstCount {
+			return errors.Join(fmt.Errorf("it has stored %s segments, as before", firstCount), r.refillBacklog(ctx))
+		}
+		return nil
+	})
+	r.report.expect(CheckPartialWorker, err == nil, "%s repaired nothing %s: %v", name, period, err)
 }
 
 // checkModificationTimes covers the probes' objects, which are in every shard.

@@ -14,19 +14,20 @@ import (
 
 // The partial faults. Each degrades one process or one link, and no other fault runs meanwhile.
 const (
-	KindControlLink  schedule.Kind = "cut-control-link"
-	KindPeerLink     schedule.Kind = "cut-coordinator-link"
-	KindGatewayLink  schedule.Kind = "cut-gateway-coordinator"
-	KindWorkerLink   schedule.Kind = "cut-worker-coordinator"
-	KindNodeLinks    schedule.Kind = "cut-nodes-coordinator"
-	KindWorkerNodes  schedule.Kind = "cut-worker-nodes"
-	KindWorkerRegion schedule.Kind = "cut-worker-regions"
-	KindGatewayNodes schedule.Kind = "cut-gateway-nodes"
-	KindPacketLoss   schedule.Kind = "packet-loss"
-	KindDelay        schedule.Kind = "delay"
-	KindSlowDisk     schedule.Kind = "slow-disk"
-	KindSlowRejoin   schedule.Kind = "slow-rejoin"
-	KindWrongClock   schedule.Kind = "wrong-clock"
+	KindControlLink   schedule.Kind = "cut-control-link"
+	KindPeerLink      schedule.Kind = "cut-coordinator-link"
+	KindGatewayLink   schedule.Kind = "cut-gateway-coordinator"
+	KindWorkerLink    schedule.Kind = "cut-worker-coordinator"
+	KindOneWorkerLink schedule.Kind = "cut-one-worker-coordinator"
+	KindNodeLinks     schedule.Kind = "cut-nodes-coordinator"
+	KindWorkerNodes   schedule.Kind = "cut-worker-nodes"
+	KindWorkerRegion  schedule.Kind = "cut-worker-regions"
+	KindGatewayNodes  schedule.Kind = "cut-gateway-nodes"
+	KindPacketLoss    schedule.Kind = "packet-loss"
+	KindDelay         schedule.Kind = "delay"
+	KindSlowDisk      schedule.Kind = "slow-disk"
+	KindSlowRejoin    schedule.Kind = "slow-rejoin"
+	KindWrongClock    schedule.Kind = "wrong-clock"
 )
 
 const rejoinBytesPerSecond = 4e6 / 8
@@ -50,6 +51,8 @@ type partialFault struct {
 	demotesTarget bool
 	// makesTargetUnready requires that /ready fails on the target.
 	makesTargetUnready bool
+	// cutsFirstWorker requires that this worker repairs both during the fault and after it.
+	cutsFirstWorker bool
 }
 
 // partialTargets names the processes of one partial fault.
@@ -77,7 +80,12 @@ var partialFaults = map[schedule.Kind]partialFault{
 	},
 	KindWorkerLink: {
 		role: devcluster.RoleCoordinator, begin: newCallerCut(devcluster.RoleWorker, workersPerCutLink),
-		alertPattern: "coordinator_caller_link", demotesTarget: true, makesTargetUnready: true,
+		alertPattern: "coordinator_caller_link", demotesTarget: true, makesTargetUnready: true, cutsFirstWorker: true,
+	},
+	// With three or more workers, the target keeps its groups.
+	KindOneWorkerLink: {
+		role: devcluster.RoleCoordinator, cutsFirstWorker: true,
+		begin: newCut(func(r *run, _ partialTargets) []string { return r.listNames(devcluster.RoleWorker)[:1] }),
 	},
 	KindNodeLinks:    {role: devcluster.RoleCoordinator, begin: newCut(listAllNodes)},
 	KindWorkerNodes:  {role: devcluster.RoleWorker, begin: newCut(listAllNodes), alertPattern: "."},

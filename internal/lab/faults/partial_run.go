@@ -73,8 +73,14 @@ func (r *run) injectPartialFault(ctx context.Context, kind schedule.Kind, random
 	r.observePartialFault(ctx, outcome)
 	r.report.PartialOutcomes = append(r.report.PartialOutcomes, outcome)
 	r.report.countFault(schedule.Fault{Kind: kind, Role: fault.role})
+	if fault.cutsFirstWorker {
+		r.checkFirstWorkerRepairs(ctx, fmt.Sprint("during ", kind))
+	}
 	if err := end(); err != nil || fault.role != devcluster.RoleCoordinator {
 		return errors.Join(err, r.waitForRecovery(ctx, targets.target))
+	}
+	if fault.cutsFirstWorker {
+		r.checkFirstWorkerRepairs(ctx, fmt.Sprint("after ", kind))
 	}
 	// A restart ends the hold-down, which would grow with each fault.
 	return errors.Join(r.Terminate(targets.target), r.Start(targets.target), r.waitForRecovery(ctx, targets.target))

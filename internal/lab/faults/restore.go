@@ -37,6 +37,10 @@ func (r *run) runRestore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	expiringVersionID, err := r.storeExpiringVersion(ctx)
+	if err != nil {
+		return err
+	}
 	r.Logf("Backup, then an outage of %v", fault.Targets)
 	options := backup.CreateOptions{Directory: directory, AuthorityPEM: r.Config.AuthorityPEM}
 	if _, err := backup.Create(ctx, r.Router, options); err != nil {
@@ -47,6 +51,8 @@ func (r *run) runRestore(ctx context.Context) error {
 		func() error { return r.killProcesses(fault.Targets...) },
 		wait,
 		func() error { return r.Start(fault.Targets...) },
+		wait,
+		func() error { return r.expireVersion(ctx, expiringVersionID) },
 		wait,
 		// A stalling cheater would cost reconciliation a minute of timeouts.
 		func() error { return r.killProcesses(r.schedule.Cheaters...) },
@@ -59,6 +65,7 @@ func (r *run) runRestore(ctx context.Context) error {
 		return err
 	}
 	r.report.countFault(fault)
+	r.expiredVersionID = expiringVersionID
 	return r.checkRestoredCluster(ctx)
 }
 
@@ -71,6 +78,9 @@ func (r *run) checkRestoredCluster(ctx context.Context, furtherSteps ...step) er
 	defer stopCustomers()
 	if err := r.reconcileSegments(ctx); err != nil {
 		return err
+	}
+	if r.expiredVersionID != "" {
+		r.checkRevivedVersion(ctx, r.expiredVersionID)
 	}
 	if err := r.resetObservers(ctx); err != nil {
 		return err

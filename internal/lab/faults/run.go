@@ -86,6 +86,8 @@ type run struct {
 	// preloadedHealth is keyed by segment size.
 	preloadedHealth map[int]int
 	isRestored      bool
+	// expiredVersionID is the version that a lifecycle rule deleted between the backup and the restore, or empty.
+	expiredVersionID string
 	// wasEmptyWhileUnserving is keyed by cheater name, and covers the latest wait for health.
 	wasEmptyWhileUnserving map[string]bool
 	// faultsStartedAt and capRemovedAt are trace.GetTime values.
@@ -302,7 +304,7 @@ func (r *run) runPhases(ctx context.Context) error {
 	r.Logf("All faults have ended")
 	if r.schedule.Restore != nil || r.plan.afterHealing != nil {
 		// A restore or an override revives the versions that lifecycle rules delete in the lost history. The nodes
-		// purge their pieces within the shortened gc.trash_retention, so no rule may run in that history.
+		// purge their pieces within the shortened gc.trash_retention, so no rule runs until expireVersion raises it.
 		err = r.setSetting(ctx, settings.LifecyclePaused.GetName(), "true")
 	}
 	err = errors.Join(err, r.checkHealed(ctx))

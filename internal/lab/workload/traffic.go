@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/lab/measure"
@@ -47,10 +44,7 @@ type TrafficOptions struct {
 	WriteRate, ReadRate float64
 	// ListRate requires stores that implement Lister.
 	ListRate float64
-	// An arrival is omitted while MaxConcurrentRequests reads and writes, or MaxConcurrentListings listings, are in
-	// progress. 0 is no limit, which a measurement of latency requires.
-	MaxConcurrentRequests, MaxConcurrentListings int
-	Seed                                         uint64
+	Seed     uint64
 }
 
 // StartTraffic spreads requests over stores until Stop. objects must have a key.
@@ -67,8 +61,6 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	drawKey := newZipfSampler(objects.CountKeys(), random)
 	traffic.requests.Go(func() {
-		var requests errgroup.Group
-		requests.SetLimit(cmp.Or(options.MaxConcurrentRequests, -1))
 		for nextArrival := time.Now(); ; {
 			nextArrival = nextArrival.Add(time.Duration(random.ExpFloat64() / totalRate * float64(time.Second)))
 			if poll.SleepFor(arrivalContext, time.Until(nextArrival)) != nil {
@@ -88,7 +80,7 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 					isNewKey = kind >= deleteShare+overwriteShare
 				}
 			}
-			requests.TryGo(func() error {
+			traffic.requests.Go(func() {
 				if isNewKey {
 					index = objects.AddKey()
 				}
@@ -100,10 +92,8 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 				}
 				traffic.Record(scheduledAt, isWrite, err)
 				traffic.recordError(err)
-				return nil
 			})
 		}
-		_ = requests.Wait() // traffic has the errors.
 	})
 	return traffic
 }
@@ -111,19 +101,15 @@ func StartTraffic(ctx context.Context, objects *Objects, stores []Store, options
 func (traffic *Traffic) sendListings(
 	ctx context.Context, stopped <-chan struct{}, objects *Objects, stores []Store, options TrafficOptions,
 ) {
-	var listings errgroup.Group
-	listings.SetLimit(cmp.Or(options.MaxConcurrentListings, -1))
 	for scheduledAt := range measure.GenerateArrivals(stopped, options.ListRate) {
-		listings.TryGo(func() error {
+		traffic.requests.Go(func() {
 			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			err := objects.List(requestContext, stores[rand.IntN(len(stores))].(Lister), rand.IntN(objects.CountKeys()))
 			traffic.Listings.Record(scheduledAt, false, err)
 			traffic.recordError(err)
-			return nil
 		})
 	}
-	_ = listings.Wait() // traffic has the errors.
 }
 
 func (traffic *Traffic) recordError(err error) {
