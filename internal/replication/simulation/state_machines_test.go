@@ -209,7 +209,7 @@ func (w *productionWorkload) fillMessage(message protoreflect.Message) {
 		}
 		switch name := field.Name(); {
 		case field.ContainingOneof() != nil && chosen[field.ContainingOneof()] != field:
-		case name == "conditions" || name == "request_id" || field.HasOptionalKeyword():
+		case name == "conditions" || name == "source" || name == "request_id" || field.HasOptionalKeyword():
 			if w.random.IntN(8) == 0 {
 				message.Set(field, w.generateValue(field, message.NewField(field)))
 			}
