@@ -114,8 +114,8 @@ func (g *group) planConfiguration() *pb.Configuration {
 		if g.isLost(replica) {
 			next := removeReplica(current, index)
 			// Until it has a new replica, an override can continue from its old one, so polls must include it.
-			// A failed member that has a substitute gets none, and leaves as it would with its replica.
-			if !FindMember(g.node.membership, replica.Member).GetIsFailed() || g.getIntendedRole(replica.Member) != roleNone {
+			// A failed member that is no intended voter may get none, and leaves as it would with its replica.
+			if !FindMember(g.node.membership, replica.Member).GetIsFailed() || g.getIntendedRole(replica.Member) == roleVoter {
 				next.AbsentMembers = append(next.AbsentMembers, replica.Member)
 			}
 			return next

@@ -110,7 +110,13 @@ func TestRestartIgnoresAReplacedMemberThatBrieflyRanWithAnEmptyDisk(t *testing.T
 		})
 		failed.disk = newDisk(zoneGroupCount)
 		failed.start()
-		s.advance(2 * time.Second)
+		for range 100 {
+			s.advance(20 * time.Millisecond)
+			// The member is a learner of the control group only until the shards have removed it.
+			if absent := s.histories[ids.ControlGroup].current.state.Configuration.AbsentMembers; len(absent) > 0 {
+				failf("the control group lists %q as absent, expected no member", absent)
+			}
+		}
 		failed.crash()
 		s.waitUntilReplaced(failed)
 		s.advance(5 * time.Second)
