@@ -197,3 +197,15 @@ func TestRestoreWithNewSecretsStopsTheOldCoordinator(t *testing.T) {
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
 	_ = cluster.processes["a"].Wait() // It reports the supersession.
 }
+
+func TestAdminProgramOfAnEarlierReleaseCannotUnlock(t *testing.T) {
+	t.Parallel()
+	previousBinaries := getPreviousBinaryDirectory(t, feature.Version3)
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.stopService("a")
+	cluster.startRestoredCoordinator("--replace", "b", cluster.hosts["a"])
+	cluster.useRestoredAdmin()
+	cluster.binaryDirectory = previousBinaries
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), "upgrade it")
+}

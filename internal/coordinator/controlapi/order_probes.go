@@ -3,6 +3,7 @@ package controlapi
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	// maxConcurrentOrderProbes covers half of 50,000 nodes in 5 s, at 400 ms for a connection and a call.
 	maxConcurrentOrderProbes = 2048
 	probeOrderLifetime       = time.Hour
+	// More concurrent handshakes would delay the replication of a small coordinator.
+	probeDialsPerProcessor = 32
+	maxProbeDials          = 256
 )
 
 // runOrderProbes keeps the fleet lease while the nodes send no heartbeats but could store uploads. A node
@@ -91,7 +95,10 @@ func (server *Server) probeWithOrders(ctx context.Context) {
 	view, _ := server.replica.state.GetView()
 	leaseFleet, _ := server.replica.state.GetLeaseFleet(view.Nodes)
 	nodes := server.listProbeCandidates(view, leaseFleet)
-	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: 2 * maxConcurrentOrderProbes})
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{
+		MaxConnections:     2 * maxConcurrentOrderProbes,
+		MaxConcurrentDials: min(maxProbeDials, probeDialsPerProcessor*runtime.GOMAXPROCS(0)),
+	})
 	defer pool.Close()
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentOrderProbes)

@@ -2,9 +2,12 @@ package security
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
 )
 
@@ -22,6 +25,11 @@ func (service *Service) LockAccess(ctx context.Context, request *pb.AccessLock) 
 func (service *Service) UnlockAccess(
 	ctx context.Context, request *pb.UnlockAccessRequest,
 ) (*pb.AccessLockResponse, error) {
+	// The caller checks that the discarded history can answer no customer, and earlier releases check less.
+	if version := feature.GetCallerVersion(ctx); version < feature.Version5 {
+		return nil, fmt.Errorf("this program has feature version %d, and an unlock needs %d; upgrade it: %w",
+			version, feature.Version5, rpcerror.ErrPermissionDenied)
+	}
 	command := &pb.Command{Operation: &pb.Command_UnlockAccess{UnlockAccess: request}}
 	if err := service.proposeCommand(ctx, command); err != nil {
 		return nil, err
