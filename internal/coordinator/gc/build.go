@@ -19,7 +19,7 @@ import (
 
 // buildPlan holds the parameters of one pass.
 type buildPlan struct {
-	// aliasLimit is above every alias in the snapshot.
+	// aliasLimit is above the alias of every node that the control group knows.
 	aliasLimit        int
 	seed              uint64
 	falsePositiveRate float64
@@ -38,12 +38,13 @@ func buildFilters(
 	err := scanSegments(ctx, snapshot, func(segment record.View) error {
 		pass.SegmentCount++
 		for number := range ids.PieceNumber(ids.TotalPieces) {
-			alias := segment.GetSlot(number).Alias
-			if int(alias) >= plan.aliasLimit {
+			switch slot := segment.GetSlot(number); {
+			case int(slot.Alias) < plan.aliasLimit:
+				pieceCounts[slot.Alias]++
+			case !slot.Lost: // If an override has lost the holder's join, reconciliation marks the slot lost.
 				return fmt.Errorf("segment %s names alias %d, expected less than %d",
-					segment.GetID(), alias, plan.aliasLimit)
+					segment.GetID(), slot.Alias, plan.aliasLimit)
 			}
-			pieceCounts[alias]++
 		}
 		return nil
 	})

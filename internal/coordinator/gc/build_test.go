@@ -40,6 +40,21 @@ func encodeSegmentRow(t testing.TB, segment *record.Segment) (key, value []byte)
 	return append([]byte{'s'}, segment.ID[:]...), value
 }
 
+func TestLostSlotOfANodeWhoseJoinIsLostStopsNoFilter(t *testing.T) {
+	store := kv.NewMemory()
+	segment := newRandomSegment(rand.New(rand.NewPCG(1, 1)), 99)
+	segment.Slots[0] = record.Slot{Alias: 100, Lost: true}
+	store.Set(encodeSegmentRow(t, segment))
+	filterCount := 0
+	_, err := buildFilters(t.Context(), store, buildPlan{aliasLimit: 100, falsePositiveRate: 0.03}, func(*bloom.Filter) error {
+		filterCount++
+		return nil
+	})
+	if err != nil || filterCount != 100 {
+		t.Errorf("buildFilters emitted %d filters and returned %v, expected 100 and nil", filterCount, err)
+	}
+}
+
 func TestFiltersHaveEverySlotWithinTheMemoryBudget(t *testing.T) {
 	const nodeCount, segmentCount, rate = 200, 2000, 0.03
 	random, store := rand.New(rand.NewPCG(1, 1)), kv.NewMemory()

@@ -34,3 +34,11 @@ func TestLostSlotsOfUnlistedNodesAreReadAgainAfterTheMarkingRun(t *testing.T) {
 		}
 	}
 }
+
+// The control group refuses such an alias, and this run has no coordinators to call.
+func TestUnreadNodeWhoseJoinIsLostIsNotRecorded(t *testing.T) {
+	run := newAdopter(nil, verify.Config{Cluster: emptyCluster{}}, &restorepb.Progress{Incarnation: &restorepb.Incarnation{}})
+	if err := run.recordUnreadNodes(t.Context(), []uint32{65}); err != nil {
+		t.Errorf("recordUnreadNodes returned %v, expected nil", err)
+	}
+}

@@ -203,9 +203,11 @@ func (run *adopter) markAbsentPieces(ctx context.Context, marksUnread bool) (res
 // recordUnreadNodes makes aliases unlisted, also if an earlier run has listed them. It precedes the marks,
 // so an interrupted run leaves none that no later run would check.
 func (run *adopter) recordUnreadNodes(ctx context.Context, aliases []uint32) error {
+	view, _ := run.config.Cluster.GetView()
 	aliases = slices.DeleteFunc(aliases, func(alias uint32) bool {
 		_, isRecorded := run.recordedUnreadNodes.Load(alias)
-		return isRecorded
+		// A node whose join an override has lost rejoins unlisted, under another alias.
+		return isRecorded || view.Nodes.GetNode(ids.NodeAlias(alias)) == nil
 	})
 	if len(aliases) == 0 || !run.canRecordUnreadNodes {
 		return nil
