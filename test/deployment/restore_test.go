@@ -122,3 +122,16 @@ func TestRestoredLedgerListsNoPayTwice(t *testing.T) {
 		t.Errorf("the next statement has the lines %+v, expected a balance of 2", statement.Lines)
 	}
 }
+
+func TestEarlierProgramTakesButDoesNotRestoreANewerBackup(t *testing.T) {
+	t.Parallel()
+	previousBinaries := getPreviousBinaryDirectory(t, feature.Version4)
+	cluster := startRevocationSite(t, "a")
+	currentBinaries := cluster.binaryDirectory
+	const restoreCommand = "nimbara cluster restore --trial --dir cluster --backup backup --output trial"
+	cluster.binaryDirectory = previousBinaries
+	cluster.runCommand("nimbara admin backup backup")
+	requireRefusal(t, cluster.newCommand(restoreCommand), "needs_program_of_feature_version")
+	cluster.binaryDirectory = currentBinaries
+	cluster.runCommand(restoreCommand)
+}

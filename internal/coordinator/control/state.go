@@ -148,7 +148,9 @@ func (state *State) loadRecords(store kv.Reader) error {
 	}
 	overrides := map[string]string{}
 	for _, override := range state.overrides.listAll() {
-		overrides[override.Name] = override.Value
+		if !isMetRestoreRequirement(override.Name) {
+			overrides[override.Name] = override.Value
+		}
 	}
 	values, err := settings.Values{}.WithOverrides(overrides)
 	if err != nil {
@@ -193,6 +195,7 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	if err != nil {
 		return nil, fmt.Errorf("apply control entry %d: %w", entry.Index, err)
 	}
+	state.recordRestoreRequirement(transaction, entry.FeatureVersion)
 	state.counters.AppliedIndex++
 	transaction.Set(countersKey, encodeRecord(state.counters))
 	state.appliedIndex.publish(state.counters.AppliedIndex)
