@@ -24,6 +24,8 @@ const (
 	clockSampleCount = 3
 	// cutLeadDivisor is the part of a call's timeout that is left for a request of MarkCut to arrive.
 	cutLeadDivisor = 16
+	// cutTimeoutFactor covers the three steps of a cut, and its repetition.
+	cutTimeoutFactor = 4
 
 	// A coordinator's proposals are delayed by a fraction of its window, which each inexact mark raises by
 	// delayIncrease. An exact one lowers it by the coordinator's share of delayDecrease, so that about one cut
@@ -46,6 +48,8 @@ const (
 // window. A coordinator's Cutter serves the backup, whose distance would widen the windows. See journal/continuous-backup.md.
 type Cutter struct {
 	groupCount int
+	// isOnCoordinator permits MarkCutRequest.DelaysUntilConfirmed, with which a distant backup would stop most writes.
+	isOnCoordinator bool
 
 	mutex sync.Mutex
 	// delayFractions is keyed by coordinator name, and is relative to minDelayFraction.
@@ -136,11 +140,19 @@ func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
 			call.sample = sample
 		}
 		call.longestRoundTrip = max(call.longestRoundTrip, sample.getRoundTrip())
+		if call.isSlow() { // Further readings would only postpone the cut.
+			break
+		}
 	}
 	return nil
 }
 
-func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, isRepetition bool, timeout time.Duration) error {
+// isSlow reports whether the window may exceed the longest usual proposal delay.
+func (call *cutCall) isSlow() bool {
+	return call.err == nil && call.longestRoundTrip > maxProposalDelay
+}
+
+func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, delaysUntilConfirmed bool, timeout time.Duration) error {
 	ctx, cancel := context.WithDeadline(ctx, instant.Add(timeout))
 	defer cancel()
 	window := call.sample.boundClock(instant)
@@ -151,7 +163,7 @@ func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction 
 		DelayNanos:   int64(float64(window.end-window.start) * delayFraction),
 		TimeoutNanos: int64(timeout / 2),
 
-		DelaysUntilConfirmed: isRepetition,
+		DelaysUntilConfirmed: delaysUntilConfirmed,
 	})
 	if err != nil {
 		return err
@@ -180,20 +192,15 @@ func runCalls(calls map[string]*cutCall, step func(name string, call *cutCall) e
 	steps.Wait()
 }
 
-// TakeCut asks the coordinator cutterName for a cut, and returns within twice timeout. Below feature.Version5 it takes
-// the cut itself. coordinators is keyed by name, and has connections with the admin role.
+// TakeCut asks the coordinator cutterNames[0] for a cut. Below feature.Version5 it takes the cut itself. coordinators is
+// keyed by name, and has connections with the admin role. It returns within cutTimeoutFactor times timeout.
 func (cutter *Cutter) TakeCut(
-	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterName string, timeout time.Duration,
+	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterNames []string, timeout time.Duration,
 ) Cut {
-	cut := Cut{Marks: make([]*pb.CutMark, cutter.groupCount), Leaders: make([]string, cutter.groupCount)}
-	if coordinators[cutterName] == nil {
-		cut.callError = errors.New("no coordinator is reachable")
-		return cut
-	}
-	callContext, cancel := context.WithTimeout(ctx, 2*timeout)
+	ctx, cancel := context.WithTimeout(ctx, cutTimeoutFactor*timeout)
 	defer cancel()
-	response, err := pb.NewCoordinatorAdminClient(coordinators[cutterName]).TakeCut(callContext,
-		&pb.TakeCutRequest{Coordinators: slices.Sorted(maps.Keys(coordinators)), TimeoutNanos: int64(timeout)})
+	cut := Cut{Marks: make([]*pb.CutMark, cutter.groupCount), Leaders: make([]string, cutter.groupCount)}
+	response, err := requestCut(ctx, coordinators, cutterNames, timeout)
 	if status.Code(err) == codes.Unimplemented {
 		clients := map[string]pb.CutPeerClient{}
 		for name, connection := range coordinators {
@@ -201,7 +208,7 @@ func (cutter *Cutter) TakeCut(
 		}
 		response = cutter.collectMarks(ctx, clients, timeout, func(instant time.Time) time.Time { return instant })
 	} else if err != nil {
-		cut.callError = fmt.Errorf("coordinator %s: %w", cutterName, err)
+		cut.callError = err
 		return cut
 	}
 	cut.WallTime = time.Unix(0, response.WallTime)
@@ -220,7 +227,43 @@ func (cutter *Cutter) TakeCut(
 	return cut
 }
 
-// collectMarks repeats a cut that fails only because a mark is inexact.
+// requestCut returns the first result. After each timeout without one it also asks the next of cutterNames, so a frozen
+// coordinator costs one timeout, and a slow one loses no progress.
+func requestCut(
+	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterNames []string, timeout time.Duration,
+) (*pb.TakeCutResponse, error) {
+	if len(cutterNames) == 0 {
+		return nil, errors.New("no coordinator is reachable")
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type callResult struct {
+		response *pb.TakeCutResponse
+		err      error
+	}
+	results := make(chan callResult, len(cutterNames))
+	request := &pb.TakeCutRequest{Coordinators: slices.Sorted(maps.Keys(coordinators)), TimeoutNanos: int64(timeout)}
+	for index := 0; ; index++ {
+		if index < len(cutterNames) {
+			calls.Go(func() {
+				response, err := pb.NewCoordinatorAdminClient(coordinators[cutterNames[index]]).TakeCut(ctx, request)
+				if err != nil {
+					err = fmt.Errorf("coordinator %s: %w", cutterNames[index], err)
+				}
+				results <- callResult{response, err}
+			})
+		}
+		select {
+		case result := <-results:
+			return result.response, result.err
+		case <-time.After(timeout):
+		}
+	}
+}
+
+// collectMarks delays the proposals until the marks are confirmed only if the usual delay has failed, or is certain to.
 func (cutter *Cutter) collectMarks(
 	ctx context.Context, clients map[string]pb.CutPeerClient, timeout time.Duration, getWallTime func(time.Time) time.Time,
 ) *pb.TakeCutResponse {
@@ -229,13 +272,16 @@ func (cutter *Cutter) collectMarks(
 		calls[name] = &cutCall{client: client}
 	}
 	runCalls(calls, func(_ string, call *cutCall) error { return call.prepare(ctx, timeout) })
+	if cutter.isOnCoordinator && slices.ContainsFunc(slices.Collect(maps.Values(calls)), (*cutCall).isSlow) {
+		return cutter.markGroups(ctx, calls, true, timeout, getWallTime)
+	}
 	response := cutter.markGroups(ctx, calls, false, timeout, getWallTime)
 	var marks []*pb.CutMark
 	for name, answer := range response.Marks {
 		cutter.adaptDelay(name, answer.Marks, len(calls))
 		marks = append(marks, answer.Marks...)
 	}
-	if len(marks) >= cutter.groupCount && slices.ContainsFunc(marks, isInexact) {
+	if cutter.isOnCoordinator && len(marks) >= cutter.groupCount && slices.ContainsFunc(marks, isInexact) {
 		return cutter.markGroups(ctx, calls, true, timeout, getWallTime)
 	}
 	return response
@@ -244,7 +290,7 @@ func (cutter *Cutter) collectMarks(
 func isInexact(mark *pb.CutMark) bool { return !mark.IsExact }
 
 func (cutter *Cutter) markGroups(
-	ctx context.Context, calls map[string]*cutCall, isRepetition bool, timeout time.Duration, getWallTime func(time.Time) time.Time,
+	ctx context.Context, calls map[string]*cutCall, delaysUntilConfirmed bool, timeout time.Duration, getWallTime func(time.Time) time.Time,
 ) *pb.TakeCutResponse {
 	var longestRoundTrip time.Duration
 	for _, call := range calls {
@@ -256,7 +302,7 @@ func (cutter *Cutter) markGroups(
 	instant := time.Now().Add(2*longestRoundTrip + timeout/cutLeadDivisor)
 	response := &pb.TakeCutResponse{WallTime: getWallTime(instant).UnixNano(), Marks: map[string]*pb.MarkCutResponse{}}
 	runCalls(calls, func(name string, call *cutCall) error {
-		return call.mark(ctx, instant, cutter.getDelayFraction(name), isRepetition, timeout)
+		return call.mark(ctx, instant, cutter.getDelayFraction(name), delaysUntilConfirmed, timeout)
 	})
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
 		if call := calls[name]; call.err == nil {

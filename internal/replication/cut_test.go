@@ -3,6 +3,7 @@ package replication_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,7 +80,7 @@ func (follower *changeFollower) storeRows(group ids.GroupID, rows []byte) error 
 
 func (follower *changeFollower) takeConsistentCut() (cut replication.Cut) {
 	testcheck.WaitForSuccess(follower.cluster.t, testTimeout, time.Millisecond, func(ctx context.Context) error {
-		cut = follower.cutter.TakeCut(ctx, follower.fetcher.Coordinators, follower.cluster.members[0].Name, cutTimeout)
+		cut = follower.cutter.TakeCut(ctx, follower.fetcher.Coordinators, slices.Sorted(maps.Keys(follower.fetcher.Coordinators)), cutTimeout)
 		return cut.CheckConsistent()
 	})
 	return cut

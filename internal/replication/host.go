@@ -114,6 +114,7 @@ func Open(config Config) (*Host, error) {
 		followerApplyPermits: newFollowerApplyPermits(),
 		resolvedAddresses:    map[AddressConflict]string{}, announcedAddresses: map[string]string{},
 	}
+	h.cutter.isOnCoordinator = true
 	h.transport = transport.New(transport.Config{
 		Name:        config.Name,
 		ShardCount:  config.ShardCount,

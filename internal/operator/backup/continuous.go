@@ -92,17 +92,15 @@ type clusterView struct {
 	connections map[string]grpc.ClientConnInterface
 }
 
-// selectCutter returns the coordinator to ask for a cut, or "". The control leader is usually in the central zone,
-// where the round trips to the others are shortest. After a failure of failedName, they take turns.
-func (view *clusterView) selectCutter(failedName string) string {
+// listCutters returns the coordinators in the order in which they are asked for a cut. The control leader is usually in
+// the central zone, where the round trips to the others are shortest. After failed rounds, they take turns.
+func (view *clusterView) listCutters(failedRoundCount int) []string {
 	names := slices.Sorted(maps.Keys(view.connections))
 	if len(names) == 0 {
-		return ""
+		return nil
 	}
-	if failedName == "" && view.connections[view.controlLeader] != nil {
-		return view.controlLeader
-	}
-	return names[(slices.Index(names, failedName)+1)%len(names)]
+	firstIndex := (max(slices.Index(names, view.controlLeader), 0) + failedRoundCount) % len(names)
+	return slices.Concat(names[firstIndex:], names[:firstIndex])
 }
 
 // RunContinuous adds a restore point to the archive in options.Directory every few seconds, until ctx ends, which

@@ -49,9 +49,7 @@ type session struct {
 	callTimeout      time.Duration
 	failedRoundCount int
 	// hasCaughtUp holds if the last round has fetched the changes of all groups.
-	hasCaughtUp bool
-	// failedCutterName is the coordinator that was asked for the last cut, unless that was consistent.
-	failedCutterName string
+	hasCaughtUp      bool
 	nextInspectionAt time.Time
 	// uninspectedBytes counts the changes and dumps since the last inspection.
 	uninspectedBytes int64
@@ -172,16 +170,11 @@ func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, er
 func (current *session) addCheckpoint(ctx context.Context) (failure, archiveError error) {
 	cluster := current.cluster.Load()
 	incarnation := current.Coordinators.GetIncarnation()
-	cutterName := cluster.selectCutter(current.failedCutterName)
-	cut := current.cutter.TakeCut(ctx, cluster.connections, cutterName, current.callTimeout)
+	cut := current.cutter.TakeCut(ctx, cluster.connections, cluster.listCutters(current.failedRoundCount), current.callTimeout)
 	if err := current.checkIncarnation(incarnation, cut); err != nil {
 		return err, nil
 	}
 	cutError := cut.CheckConsistent()
-	current.failedCutterName = ""
-	if cutError != nil {
-		current.failedCutterName = cutterName
-	}
 	if current.awaitsConsistentCut && cutError != nil {
 		current.adaptCallTimeout(cutError)
 		return cutError, nil
