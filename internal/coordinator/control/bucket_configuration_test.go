@@ -55,15 +55,14 @@ func TestChangeOfABucketMeasuresNoOtherBucket(t *testing.T) {
 		bucketID = control.expectResult(nil, creation)
 	}
 	buckets := &control.state.buckets
-	getSize := buckets.getSize
-	buckets.getSize = func(bucket *pb.Bucket) int {
-		if bucket.Id != bucketID {
-			t.Errorf("bucket %d was measured, expected only bucket %d", bucket.Id, bucketID)
-		}
-		return getSize(bucket)
+	change := &Change{state: control.state}
+	// The measurement of a map allocates.
+	allocationCount := testing.AllocsPerRun(10, func() { _ = change.checkPropertiesSize(buckets.get(bucketID), 0) })
+	if allocationCount >= 50 {
+		t.Errorf("the check allocates %v times, expected no allocation for each of 100 buckets", allocationCount)
 	}
 	control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: tags})
-	bucketSize := getSize(buckets.get(bucketID))
+	bucketSize := buckets.getSize(buckets.get(bucketID))
 	buckets.remove(control.group.CloneStore(), buckets.get(bucketID))
 	if size := buckets.getOwnedSize(accountID); size != 99*bucketSize {
 		t.Errorf("the account has %d bytes after a removal, expected %d", size, 99*bucketSize)

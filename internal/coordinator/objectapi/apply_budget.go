@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -15,6 +16,11 @@ const (
 	applyBudgetRows = 1 << 14
 	// rowsPerMutation is the cost of a mutation without those rows.
 	rowsPerMutation = 4
+	// maxBulkRows bounds the bulk mutations of all shards that a coordinator leads, while apply keeps up.
+	maxBulkRows = 4 * applyBudgetRows
+	// Each bulkAdjustmentInterval halves that bound, or raises it by a sixteenth and bulkRowIncrement.
+	bulkAdjustmentInterval = 100 * time.Millisecond
+	bulkRowIncrement       = 16
 	// bulkProposalTimeout exceeds the time in which a leader without a quorum fails its proposals.
 	bulkProposalTimeout = 30 * time.Second
 )
@@ -29,7 +35,20 @@ func newApplyBudgets(shardCount int) []*fairshare.Semaphore {
 	return budgets
 }
 
-// proposeWithinBudget is metadata.Propose that holds a part of scope.applyBudget, if there is one.
+// adjustBulkBudget slows the bulk mutations while isApplyBehind holds, until ctx is canceled. Followers would
+// otherwise fall behind without a limit, and a new leader serves only after it has applied its log. The smallest
+// budget admits one mutation at a time.
+func adjustBulkBudget(ctx context.Context, budget *fairshare.Semaphore, isApplyBehind func() bool) {
+	poll.RunAtEachTick(ctx, bulkAdjustmentInterval, func() {
+		delta := budget.GetCapacity()/16 + bulkRowIncrement
+		if isApplyBehind() {
+			delta = -budget.GetCapacity() / 2
+		}
+		budget.AdjustCapacity(delta, 1, maxBulkRows)
+	})
+}
+
+// proposeWithinBudget is metadata.Propose that holds a part of the budgets of scope, if it has them.
 func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mutation) (*shardpb.Result, error) {
 	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
 	if scope.applyBudget == nil {
@@ -37,16 +56,22 @@ func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mut
 	}
 	rowCount := len(mutation.GetDeleteObjects().GetTargets()) + len(mutation.GetCompleteUpload().GetParts())
 	accountContext := fairshare.WithClass(ctx, uint64(scope.account))
-	grant, err := scope.applyBudget.Acquire(accountContext, int64(min(rowsPerMutation+rowCount, applyBudgetRows/4)))
+	rows := int64(min(rowsPerMutation+rowCount, applyBudgetRows/4))
+	grant, err := scope.applyBudget.Acquire(accountContext, rows)
 	if err != nil {
 		return nil, err
 	}
 	defer grant.Release()
-	if rowCount > rowsPerMutation && ctx.Err() == nil {
-		// The shard applies the entry even if its caller leaves, so the budget stays held.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), bulkProposalTimeout)
-		defer cancel()
+	if rowCount <= 1 {
+		return metadata.Propose(ctx, scope.group, command)
 	}
+	bulkGrant, err := scope.bulkBudget.Acquire(accountContext, rows)
+	if err != nil {
+		return nil, err
+	}
+	defer bulkGrant.Release()
+	// The shard applies the entry even if its caller leaves, so the budgets stay held.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bulkProposalTimeout)
+	defer cancel()
 	return metadata.Propose(ctx, scope.group, command)
 }

@@ -6,7 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -36,16 +38,18 @@ func (shard *blockedShard) Propose(ctx context.Context, _ []byte) (any, error) {
 func TestDeletionsOfOneAccountWaitBeforeTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := &blockedShard{resumed: make(chan struct{})}
-		budget := newApplyBudgets(1)[0]
+		target := scope{group: shard, applyBudget: newApplyBudgets(1)[0], bulkBudget: fairshare.NewSemaphore(maxBulkRows)}
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		defer close(shard.resumed)
 		startDeletions := func(ctx context.Context, account ids.AccountID, requestCount int) {
 			deletion := &shardpb.DeleteObjects{Targets: make([]*shardpb.DeleteObjects_Target, objectlimit.MaxDeleteKeys)}
+			accountScope := target
+			accountScope.account = account
 			for range requestCount {
 				requests.Go(func() {
 					mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
-					_, _ = proposeUntilUnsealed(ctx, scope{account: account, group: shard, applyBudget: budget}, mutation)
+					_, _ = proposeUntilUnsealed(ctx, accountScope, mutation)
 				})
 			}
 			synctest.Wait()
@@ -62,5 +66,41 @@ func TestDeletionsOfOneAccountWaitBeforeTheLog(t *testing.T) {
 		if shard.proposalCount.Load() != count+1 {
 			t.Error("the deletion of another account waits, expected it in the log")
 		}
+	})
+}
+
+func TestBulkMutationsSlowDownWhileApplyIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 50
+		shard := &blockedShard{resumed: make(chan struct{})}
+		target := scope{account: 1, group: shard, applyBudget: newApplyBudgets(1)[0], bulkBudget: fairshare.NewSemaphore(maxBulkRows)}
+		var isBehind atomic.Bool
+		isBehind.Store(true)
+		ctx, cancel := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer cancel()
+		defer close(shard.resumed)
+		tasks.Go(func() { adjustBulkBudget(ctx, target.bulkBudget, isBehind.Load) })
+		expectProposals := func(expectedCount int64) {
+			time.Sleep(5 * time.Second)
+			if count := shard.proposalCount.Load(); count != expectedCount {
+				t.Errorf("the log has %d mutations, expected %d", count, expectedCount)
+			}
+		}
+		startDeletion := func(keyCount int) {
+			deletion := &shardpb.DeleteObjects{Targets: make([]*shardpb.DeleteObjects_Target, keyCount)}
+			mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
+			tasks.Go(func() { _, _ = proposeUntilUnsealed(ctx, target, mutation) })
+		}
+		expectProposals(0)
+		for range requestCount {
+			startDeletion(8)
+		}
+		expectProposals(1)
+		startDeletion(1)
+		expectProposals(2)
+		isBehind.Store(false)
+		expectProposals(requestCount + 1)
 	})
 }

@@ -63,6 +63,8 @@ type Config struct {
 	// calls of administrators use it and NewLossAssessor.
 	SynchronizeControl func(context.Context) error
 	NewLossAssessor    func(answeringAliases []uint32) *control.LossAssessor
+	// IsApplyBehind, if not nil, is that of replication.Host.
+	IsApplyBehind func() bool
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a
 	// rate limit per account. It must not block.
 	ReportSuspect func(ids.NodeAlias, ids.PieceID, merkle.StripeRange)
@@ -81,6 +83,7 @@ type Server struct {
 	reportLimits *reportLimiter
 	scanPermits  *fairshare.Semaphore
 	applyBudgets []*fairshare.Semaphore
+	bulkBudget   *fairshare.Semaphore
 
 	invalidReceiptLog rate.Sometimes
 	deletionLog       controlapi.DeletionLog
@@ -98,6 +101,7 @@ func NewServer(config Config) *Server {
 		selectors:    newSelectorCache(config.Fleet),
 		reportLimits: newReportLimiter(),
 		scanPermits:  newScanPermits(),
+		bulkBudget:   fairshare.NewSemaphore(maxBulkRows),
 		applyBudgets: newApplyBudgets(config.Groups.GetShardCount()),
 
 		invalidReceiptLog: rate.Sometimes{Interval: invalidReceiptLogInterval},
@@ -113,12 +117,15 @@ func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	shardpb.RegisterLostObjectsServer(registrar, &lostObjectService{server: server})
 }
 
-// Run builds the selectors, and feeds fleet changes to and sweeps the shards that this
+// Run builds the selectors, adjusts the bulk budget, and feeds fleet changes to and sweeps the shards that this
 // coordinator leads, until ctx is canceled.
 func (server *Server) Run(ctx context.Context) error {
-	var builder sync.WaitGroup
-	defer builder.Wait()
-	builder.Go(func() { server.selectors.Run(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { server.selectors.Run(ctx) })
+	if server.config.IsApplyBehind != nil {
+		tasks.Go(func() { adjustBulkBudget(ctx, server.bulkBudget, server.config.IsApplyBehind) })
+	}
 	return server.maintainer.Run(ctx)
 }
 
@@ -138,8 +145,8 @@ type scope struct {
 	keys  []string
 	shard ids.ShardID
 	group replication.Group
-	// applyBudget is that of shard, and is set for a customer's request.
-	applyBudget *fairshare.Semaphore
+	// applyBudget is that of shard, and bulkBudget the server's. They are set for a customer's request.
+	applyBudget, bulkBudget *fairshare.Semaphore
 	// authorizer is set for a customer's request on keys.
 	authorizer Authorizer
 	// configuration is that of the bucket in the local control replica, and is set with authorizer.
@@ -169,7 +176,7 @@ func (server *Server) authorizeShard(
 	identity, err := server.config.Authorizer.AuthorizeBucket(ctx, ids.BucketID(bucketID), access)
 	return scope{
 		account: identity.GetAccountID(), identity: identity, bucket: ids.BucketID(bucketID),
-		shard: ids.ShardID(shard), group: group, applyBudget: server.applyBudgets[shard],
+		shard: ids.ShardID(shard), group: group, applyBudget: server.applyBudgets[shard], bulkBudget: server.bulkBudget,
 	}, err
 }
 
