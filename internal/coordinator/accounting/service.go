@@ -34,7 +34,7 @@ const (
 type Config struct {
 	Groups replication.Groups
 	State  *State
-	// FetchReports returns the report of every shard, or an error.
+	// FetchReports is checker.FetchReports.
 	FetchReports func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
 	Logger       *slog.Logger
 }
@@ -46,6 +46,8 @@ type Service struct {
 	group  replication.Group
 	// sampleLock keeps the schedule and an operator's close from rejecting each other.
 	sampleLock *semaphore.Weighted
+	// lastSample is guarded by sampleLock.
+	lastSample shardReports
 }
 
 // NewService returns a service, which needs both Register and Run.
@@ -111,7 +113,7 @@ func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Per
 		IncludeNodes: true, IncludeAccounts: true, Fresh: closesPeriod,
 		MeasuredBucketIds: slices.Sorted(maps.Keys(quotaOwners)),
 	}
-	reports, err := service.config.FetchReports(ctx, request)
+	reports, err := service.fetchReports(ctx, period, request)
 	if err != nil {
 		return fmt.Errorf("sample the shards: %w", err)
 	}
@@ -126,7 +128,11 @@ func (service *Service) recordInterval(ctx context.Context, period *ledgerpb.Per
 		}
 		period = service.config.State.getOpenPeriod()
 	}
-	return service.completeInterval(ctx, period, sampled)
+	if err := service.completeInterval(ctx, period, sampled); err != nil {
+		return err
+	}
+	service.lastSample = shardReports{reports: reports, endTime: service.config.State.getOpenPeriod().GetEndTime()}
+	return nil
 }
 
 // completeInterval proposes one page at a time, so that other commands wait for at most one.

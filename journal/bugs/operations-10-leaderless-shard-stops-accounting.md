@@ -1,0 +1,14 @@
+# operations-10: one shard without a leader suspends all quotas, and backdates charges
+
+A model that tested the product found it. An account exceeded its quota for 95 intervals, and an object that was stored for 31 s was charged for 136 s.
+
+**Cause.** An interval needed the report of every shard, and the next one applied its sample to the whole gap.
+
+**Fix.** A shard without a leader does not change, so the control leader uses that shard's report from the previous interval. `ledger close` still needs every shard.
+
+**Test.** `TestIntervalsContinueWhileOneShardHasNoLeader`.
+
+**Cost.** The control leader keeps the reports between intervals: about 16 bytes for each node and 24 for each account, in each shard.
+
+**Remaining.** A control leader that was elected after the shard's last report has none, and waits as before. Replicating each shard's report would multiply an interval's
+log entries by the shard count, and omitting the shard would underpay every node.
