@@ -89,7 +89,11 @@ func repeatWithinRateLimit[Response any](
 	}
 	for {
 		response, err = call(caller)
-		if !errors.Is(err, ErrRateLimited) || time.Now().After(deadline) {
+		if !errors.Is(err, ErrRateLimited) {
+			admission.MarkAdmitted(ctx)
+			return response, err
+		}
+		if time.Now().After(deadline) {
 			return response, err
 		}
 		if interruption := pauseForRateLimit(ctx); interruption != nil {

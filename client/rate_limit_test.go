@@ -104,6 +104,20 @@ func TestFirstCallWaitsForTheRateLimitWithRetries(t *testing.T) {
 	testcheck.RequireNoError(t, cluster.newClient(t).Delete(ctx, testBucket, "key", Conditions{}))
 }
 
+func TestRepeatedFirstCallAdmitsItsOperation(t *testing.T) {
+	client := startFakeCluster(t, 0).newClient(t)
+	ctx := admission.WithOperation(admission.WithRetries(t.Context()))
+	results := []error{ErrRateLimited, ErrRateLimited, nil}
+	_, err := callWithinRateLimit(ctx, client, func(context.Context) (struct{}, error) {
+		result := results[0]
+		results = results[1:]
+		return struct{}{}, result
+	})
+	if err != nil || !admission.IsAdmitted(ctx) {
+		t.Errorf("the call returned %v and admitted is %t, expected nil and true", err, admission.IsAdmitted(ctx))
+	}
+}
+
 func TestCloseEndsTheWaitOfLateReceiptsForTheRateLimit(t *testing.T) {
 	cluster := startFakeCluster(t, ids.TotalPieces)
 	cluster.options.MetadataTimeout = 3 * time.Second

@@ -59,6 +59,8 @@ func (cluster *clusterBackend) updateCurrentVersion(
 		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
 			err = source.checkConditions(object)
 		}
+	default: // As the source of a copy, the object needs the permission to read.
+		_, err = request.getClient().Head(request.ctx, source.bucket, source.key)
 	}
 	if err != nil {
 		return client.Object{}, err

@@ -145,6 +145,9 @@ func testWriteOnlyKeyDestroysNothing(t *testing.T, f *fixture) {
 	checkErrorCode(t, getError(writer.s3.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})), "BucketAlreadyOwnedByYou")
 	writer.put(t, "object", content)
 	testcheck.RequireNoError(t, completeUpload("multipart"))
+	checkErrorCode(t, getError(f.withPermissions(t, "write", "delete").s3.CopyObject(ctx, &s3.CopyObjectInput{
+		Bucket: f.bucket, Key: new("object"), CopySource: new(*f.bucket + "/object"), MetadataDirective: types.MetadataDirectiveReplace,
+	})), "AccessDenied")
 	for _, versioning := range []client.Versioning{client.Unversioned, client.VersioningSuspended} {
 		if versioning != client.Unversioned {
 			testcheck.RequireNoError(t, f.getGoClient().SetVersioning(ctx, *f.bucket, versioning))

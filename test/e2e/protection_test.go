@@ -56,6 +56,7 @@ func testLockCommands(t *testing.T, cluster *devtest.Cluster) {
 		{"retention --bypass-governance nimbara://locked/retained none", false, lockedMessage},
 		{"legal-hold nimbara://locked/plain on", true, ""},
 		{"rm -r --versions nimbara://locked", false, "2 versions remain"},
+		{"legal-hold -r nimbara://locked/plain on", false, "no objects are under"},
 		{"legal-hold -r nimbara://locked off", true, "Changed objects: 2"},
 		{"rm -r --versions nimbara://locked", false, "1 versions remain"},
 		{"retention -r nimbara://locked governance 2100-01-01T00:00:00Z", true, "Changed objects: 1"},

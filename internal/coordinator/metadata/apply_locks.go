@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -115,7 +116,10 @@ func (writer *versionWriter) lockNewVersion(row *shardpb.ObjectRow) error {
 		return nil
 	}
 	change := &metadatapb.Lock{Retention: requested.GetRetention(), LegalHold: requested.GetLegalHold()}
-	if change.GetRetention().GetMode() == modeNone {
+	// A retention that has ended during the upload must not displace the default.
+	hasEnded := writer.apply.featureVersion >= feature.Version5 && defaults.GetDefaultMode() != modeNone &&
+		checkRetentionDate(change.GetRetention(), writer.mutation.GetWallUnixNanos()) != nil
+	if change.GetRetention().GetMode() == modeNone || hasEnded {
 		now := time.Unix(0, writer.mutation.GetWallUnixNanos()).UTC()
 		until := now.AddDate(int(defaults.GetDefaultYears()), 0, int(defaults.GetDefaultDays()))
 		change.Retention = &metadatapb.Retention{Mode: defaults.GetDefaultMode(), UntilUnixMillis: until.UnixMilli()}
@@ -196,7 +200,7 @@ func (apply *applier) lockObject(mutation *shardpb.Mutation, command *shardpb.Lo
 	if writer.configuration.GetObjectLock() == nil {
 		return nil, rejectDisabledLock(writer.bucket)
 	}
-	if err := writer.checkRetentionDate(command.GetLock().GetRetention()); err != nil {
+	if err := checkRetentionDate(command.GetLock().GetRetention(), mutation.GetWallUnixNanos()); err != nil {
 		return nil, err
 	}
 	row, err := writer.findLockTarget(command)
@@ -212,8 +216,16 @@ func (apply *applier) lockObject(mutation *shardpb.Mutation, command *shardpb.Lo
 	return summarizeObject(row), nil
 }
 
-func (writer *versionWriter) checkRetentionDate(retention *metadatapb.Retention) error {
-	if retention.GetMode() != modeNone && retention.GetUntilUnixMillis() <= writer.getNow().wallUnixMillis {
+// checkNewRetention takes the attributes of an upload that began at startedUnixNanos.
+func (apply *applier) checkNewRetention(attributes *metadatapb.Attributes, startedUnixNanos int64) error {
+	if apply.featureVersion < feature.Version5 {
+		return nil
+	}
+	return checkRetentionDate(attributes.GetLock().GetRetention(), startedUnixNanos)
+}
+
+func checkRetentionDate(retention *metadatapb.Retention, wallUnixNanos int64) error {
+	if retention.GetMode() != modeNone && retention.GetUntilUnixMillis() <= wallUnixNanos/int64(time.Millisecond) {
 		return reject(shardpb.Rejection_REJECTION_MALFORMED,
 			"the retention ends at %s, expected a date in the future", formatRetentionEnd(retention))
 	}

@@ -22,6 +22,9 @@ func (apply *applier) createUpload(mutation *shardpb.Mutation, create *shardpb.C
 			return err
 		}
 	}
+	if err := apply.checkNewRetention(create.GetAttributes(), mutation.GetWallUnixNanos()); err != nil {
+		return err
+	}
 	rowKey := makeUploadKey(getBucket(mutation), mutation.GetKey(), mutation.GetId())
 	expiresAt := apply.addTimeout(time.Duration(create.GetIdleTimeoutNanos()))
 	apply.store.Set(makeTimerKey(expiresAt, timerUploadExpiry, mutation.GetId()), rowKey)

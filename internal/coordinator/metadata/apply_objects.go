@@ -109,6 +109,10 @@ func (apply *applier) commitObject(mutation *shardpb.Mutation, commit *shardpb.C
 	if err := writer.checkCommit(commit.GetAttributes()); err != nil {
 		return nil, err
 	}
+	err = apply.checkNewRetention(commit.GetAttributes(), cmp.Or(commit.GetStartedUnixNanos(), mutation.GetWallUnixNanos()))
+	if err != nil {
+		return nil, err
+	}
 	content, err := apply.createContent(mutation, commit.GetContent())
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -260,6 +261,19 @@ func TestDefaultRetentionAppliesUnlessAWriteHasItsOwn(t *testing.T) {
 	shard.expectDeletion(released, true, outcomeLocked)
 	shard.advanceBothClocks(day)
 	shard.expectDeletion(plain, false, outcomeDeleted)
+}
+
+func TestPastRetentionIsRefusedOrYieldsToTheDefault(t *testing.T) {
+	shard := newLockShard(t)
+	shard.configuration.ObjectLock = &metadatapb.ObjectLock{DefaultMode: modeCompliance, DefaultDays: 30}
+	attributes := &metadatapb.Attributes{Lock: shard.newRetention(modeCompliance, -time.Second)}
+	shard.putVersion("key", attributes, rpcerror.ErrInvalidArgument)
+	creation := &shardpb.Mutation_CreateUpload{CreateUpload: &shardpb.CreateUpload{Attributes: attributes}}
+	shard.expectMutation(shard.addContext(shard.newMutation("key", &shardpb.Mutation{Operation: creation})), rpcerror.ErrInvalidArgument)
+
+	slowPut := shard.addContext(shard.newStartedPut("key", time.Duration(shard.wallTime.Add(-time.Minute).UnixNano())))
+	slowPut.GetCommitObject().Attributes = attributes
+	shard.expectDeletion(shard.expectMutation(slowPut, nil).GetObject().GetVersionId(), false, outcomeLocked)
 }
 
 func TestUnknownBucketKeepsItsLockedVersions(t *testing.T) {

@@ -160,6 +160,9 @@ func changePrefix(ctx context.Context, cluster *client.Client, prefix remotePath
 	if err == nil && refusedCount.Load() > 0 {
 		err = fmt.Errorf("%d objects keep their retention: %w", refusedCount.Load(), client.ErrObjectLocked)
 	}
+	if err == nil && changedCount.Load() == 0 && prefix.key != "" {
+		err = fmt.Errorf("no objects are under %s", prefix)
+	}
 	return changedCount.Load(), err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
 // deletionBatchSize is the number of objects that a recursive removal deletes together. A deletion costs one
@@ -39,7 +40,7 @@ func newRemoveCommand() *cobra.Command {
 					template.Key = path.key
 					return cluster.DeleteObject(command.Context(), path.bucket, template).Err
 				}
-				deletedCount, err := removePrefix(command.Context(), cluster, path.toDirectory(), includesVersions, template)
+				deletedCount, err := removePrefix(admission.WithRetries(command.Context()), cluster, path.toDirectory(), includesVersions, template)
 				fmt.Fprintf(command.ErrOrStderr(), "Deleted objects: %d\n", deletedCount)
 				return err
 			})
