@@ -95,6 +95,21 @@ func (change *Change) lowerReports(bucket *controlpb.Bucket) {
 	}
 }
 
+// reviseAllConfigurations follows a loss of entries, whose configurations the shards may have. Each write carries
+// the control group's, which replaces those once its revision is higher.
+func (change *Change) reviseAllConfigurations() {
+	if change.FeatureVersion < feature.Version5 {
+		return
+	}
+	for _, bucket := range change.state.buckets.listAll() {
+		if bucket.Configuration != nil && bucket.Phase == controlpb.BucketPhase_BUCKET_PHASE_ACTIVE {
+			bucket = proto.CloneOf(bucket)
+			change.reviseConfiguration(bucket)
+			change.state.buckets.put(change.Store, bucket)
+		}
+	}
+}
+
 // adoptBucketConfiguration has no effect if the bucket has been deleted, or its configuration covers the shard's.
 func (change *Change) adoptBucketConfiguration(command *controlpb.AdoptBucketConfiguration) {
 	bucket := change.state.buckets.get(command.BucketId)

@@ -209,6 +209,7 @@ func (change *Change) amendAfterLoss(addressVersionGap uint32) error {
 		node.OfflineSince = int64(change.Time)
 		change.putNode(node)
 	}
+	change.reviseAllConfigurations()
 	for _, registered := range state.modules {
 		if observer, observes := registered.module.(LossObserver); observes {
 			if err := observer.ObserveLoss(change); err != nil {

@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"github.com/nimbara/nimbara/internal/model/bucketconfig"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
-// mergeConfiguration stores proposed, which may be nil, unless the shard has the same or a later revision.
+// mergeConfiguration stores bucketconfig.Merge of proposed, which may be nil, unless the shard has the same or a later revision.
 // It returns the configuration that is then in force, or nil for a bucket that was never configured.
 func (apply *applier) mergeConfiguration(
 	bucket ids.BucketID, proposed *metadatapb.BucketConfiguration,
@@ -14,6 +16,9 @@ func (apply *applier) mergeConfiguration(
 	stored, err := apply.readConfiguration(bucket)
 	if err != nil || proposed.GetRevision() <= stored.GetRevision() {
 		return stored, err
+	}
+	if apply.featureVersion >= feature.Version5 {
+		proposed = bucketconfig.Merge(stored, proposed)
 	}
 	apply.configuredBuckets.addBucket(bucket)
 	return proposed, writeRow(apply.store, makeConfigurationKey(bucket), proposed)

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -225,7 +226,15 @@ func TestTimeThatARecoverySkipsEndsNoRetention(t *testing.T) {
 	}
 }
 
-// Only a loss in the control group can suspend the versioning of a bucket that has locks.
+// version4Machine applies every entry at feature.Version4.
+type version4Machine struct{ *StateMachine }
+
+func (machine version4Machine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	entry.FeatureVersion = feature.Version4
+	return machine.StateMachine.Apply(transaction, entry)
+}
+
+// Only a loss in the control group before feature.Version5 can suspend the versioning of a bucket that has locks.
 func TestLockedNullVersionSurvivesASuspension(t *testing.T) {
 	shard := newLockShard(t)
 	locking := shard.configuration
@@ -235,6 +244,9 @@ func TestLockedNullVersionSurvivesASuspension(t *testing.T) {
 	shard.configuration = locking
 	shard.expectError(shard.changeLock(versionid.Null, shard.newRetention(modeCompliance, day), false), nil)
 	shard.configuration = &metadatapb.BucketConfiguration{Revision: 2, Versioning: suspended}
+	shard.Reload(version4Machine{NewStateMachine(StateMachineConfig{})})
+	shard.configureBucket(2, suspended)
+	shard.Reload(NewStateMachine(StateMachineConfig{}))
 
 	shard.putVersion("key", nil, objecterror.ErrObjectLocked)
 	uploadID := shard.createUpload("key")
