@@ -153,7 +153,8 @@ func (call *cutCall) isSlow() bool {
 }
 
 func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, delaysUntilConfirmed bool, timeout time.Duration) error {
-	ctx, cancel := context.WithDeadline(ctx, instant.Add(timeout))
+	// The coordinator has just answered, so it is more likely slow than frozen. It needs the time for two calls.
+	ctx, cancel := context.WithDeadline(ctx, instant.Add(2*timeout))
 	defer cancel()
 	window := call.sample.boundClock(instant)
 	response, err := call.client.MarkCut(ctx, &pb.MarkCutRequest{
@@ -161,7 +162,7 @@ func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction 
 		StartNanos:   int64(window.start),
 		EndNanos:     int64(window.end),
 		DelayNanos:   int64(float64(window.end-window.start) * delayFraction),
-		TimeoutNanos: int64(timeout / 2),
+		TimeoutNanos: int64(timeout),
 
 		DelaysUntilConfirmed: delaysUntilConfirmed,
 	})
