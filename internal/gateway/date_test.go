@@ -63,7 +63,17 @@ func (f *fixture) startPut(t *testing.T, content []byte) (finishUpload func()) {
 	}
 }
 
+// waitForEarliestUploadDate returns once the age of the bucket no longer raises the date of an upload to its commit.
+func (f *fixture) waitForEarliestUploadDate(t *testing.T) {
+	bucket, err := f.cluster.Client.GetBucket(t.Context(), *f.bucket)
+	testcheck.RequireNoError(t, err)
+	testcheck.WaitUntil(t, "the bucket's earliest upload date", func() bool {
+		return time.Since(bucket.CreatedAt) > 2*time.Second
+	})
+}
+
 func testDateOfASlowPutShowsTheOverwrite(t *testing.T, f *fixture) {
+	f.waitForEarliestUploadDate(t)
 	content := []byte("new")
 	finishUpload := f.startPut(t, content)
 	f.put(t, "object", nil)
@@ -109,11 +119,7 @@ func checkSyncTransfers(sourceDate, destinationDate time.Time) error {
 }
 
 func (f *fixture) checkSyncDetectsAChangeDuringAPut(t *testing.T) error {
-	bucket, err := f.cluster.Client.GetBucket(t.Context(), *f.bucket)
-	testcheck.RequireNoError(t, err)
-	testcheck.WaitUntil(t, "the bucket's earliest upload date", func() bool {
-		return time.Since(bucket.CreatedAt) > 2*time.Second
-	})
+	f.waitForEarliestUploadDate(t)
 	finishUpload := f.startPut(t, []byte("old"))
 	sourceDate := waitForNextSecond(t)
 	finishUpload()
