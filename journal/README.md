@@ -112,6 +112,7 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [Stolen host](stolen-host.md) | How are credentials revoked? |
 | | [Rotation of the secrets](secrets-rotation.md) | How are the master key and the authority replaced online? |
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and can the checks fail? |
+| | [Regression tests](regression-tests.md) | Does each test of a loss still fail without its fix? |
 | | [History check](history-check.md) | Do the promises hold under faults with production's defaults? |
 | | [Power loss](power-loss.md) | Does acknowledged data survive a real power cut? |
 | | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |

@@ -9,4 +9,5 @@ the new command deleted 9 of 20 readable objects.
 
 **Cost.** Lost objects cannot be removed by an admin until the upgrade ends.
 
-**Test.** `TestRollingUpgradeAndRenewalCauseNoClientError` expects both refusals before the upgrade of each coordinator.
+**Test.** `TestRollingUpgradeAndRenewalCauseNoClientError` expected both refusals before the upgrade of each coordinator.
+That assertion was removed with the support of rolling upgrades from 7556186.

@@ -6,4 +6,5 @@
 
 **Fix.** An upload that may have no spare piece lists the nodes beyond the caps last. No cost is known.
 
-**Test.** Seed 559 of `TestUploadsAndRepairsInRandomFleets` fails without the fix.
+**Test.** `TestCommitCountsThePiecesOfAnUploadInAnyOrder`. Since the [survival model](../survival-model.md), a commit counts in no order, and that test fails if it does.
+Seed 559 of `TestUploadsAndRepairsInRandomFleets` [no longer reaches the bug](../regression-tests.md).

@@ -18,7 +18,8 @@ gets at most a twentieth of the bandwidth while other work waits, after the unre
 ends it. From feature version 4, a committed repair clears the flag. Requiring two distinct workers was rejected, because a faulty release affects all. The delay is not
 replicated, so it restarts after a failover. `TestInconsistentResultsBackOffUntilARebuildClearsTheFlag` and `TestSegmentWithAStoredInconsistentFlagIsRepaired` fail without it.
 
-**Tests.** `TestBitFlipDuringEncodingFailsTheUpload` and `TestOneInconsistentResultDoesNotEndTheRepairOfASegment` fail without the fix. The programs have
+**Tests.** `TestBitFlipDuringEncodingFailsTheUpload` and `TestOneInconsistentResultDoesNotEndTheRepairOfASegment` failed without the fix. Since the salvage,
+the second passes without it, and `TestInconsistentResultsBackOffUntilARebuildClearsTheFlag` fails instead. The programs have
 no fault injection, so neither was run on separate processes.
 
 **Cost.** `BenchmarkSegment/encode` on one core of an overloaded machine, alternately:

@@ -6,4 +6,5 @@
 
 **Fix and cost.** See [operator-5](operator-5-excluded-coordinator-overwrites-override.md).
 
-**Test.** `TestExcludedMemberYieldsToLaterOverride/without_a_quorum`, which fails on the previous code.
+**Test.** `TestExcludedMemberYieldsToLaterOverride/without_a_quorum`, which fails on the previous code. It chooses its own epochs, so
+`TestLaterIncarnationIsHigherThanOneThatItDoesNotKnow` covers their source.

@@ -31,6 +31,8 @@ faults with overrides on random survivors, with rollbacks and interruptions. It 
 every seed of `TestExcludedMemberYieldsToLaterOverride`. With the fix, the 5,000 fresh seeds from 300000 pass in
 `TestGuaranteesHoldAcrossOverrides` and in `TestGuaranteesHoldUnderFaults`.
 
+Those tests [miss the removal of single parts](../regression-tests.md). `superseded_history_test.go` scripts the poll and each check of the epoch.
+
 Three checks depend on overrides:
 
 | Check | Reason |

@@ -13,3 +13,4 @@ But a failed put goes to an unvetted node. With the vetted targets excluded from
 
 **Test.** `TestRepairMovesExcessVettedSlotsBeforeItReplacesOfflineOnes` was an expected failure. The [survival model](../survival-model.md) closed it: a plan moves
 pieces beyond the caps before it replaces offline slots, and a shard refuses a move that makes the segment depend on unvetted nodes.
+`TestMoveThatLowersTheDeficitMustKeep29VettedPieces` covers that refusal.

@@ -20,3 +20,4 @@ memory (preemptions-4).
 **Limit.** A holder that fails within those 3 s still counts. A probe shows that a node serves one piece, not that it has the piece of every segment.
 
 **Replaced.** [Separate delivery](../repair-delivery.md) has removed this mechanism and its unit tests. The scenarios remain in `internal/coordinator/repair`.
+Only a worker without room in its spool now drops pieces. `TestFullSpoolKeepsThePendingPiecesOfUnrecoverableSegments` fails if it drops the last ones.

@@ -9,4 +9,4 @@ at once. It costs one sync per change.
 
 **Test.** A simulated process now reaches only the members in its file and in its member list. `TestTotalCrashDuringAdditionKeepsNewMember`
 fails in 13 of 20 seeds on the previous code. With this model and the check of [raft-1](raft-1-new-leader-refuses-snapshot.md), that code
-also fails 11 of the 60 seeds of `TestGuaranteesHoldUnderFaults`.
+also fails 11 of the 60 seeds of `TestGuaranteesHoldUnderFaults`. Neither needs the sync, which `TestCommitOfAMembershipChangeSurvivesATotalCrash` covers.

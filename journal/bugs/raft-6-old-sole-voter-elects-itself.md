@@ -30,6 +30,6 @@ raises the incarnation, and upgraded nodes refuse that image's probes. `TestDisk
 **What remains.** No new code runs on an image with its old program, so it answers stale reads, and writes if it knows no node.
 
 **Test.** `TestDiskOfFormerSoleVoterElectsNoLeader` fails in 20 of 20 seeds on the previous code. `TestSoleVoterThatContinuedAloneIsReplaced`
-fails without the first rule.
+fails without the first rule, `TestDiskFromBeforeARaisedReplicaCountElectsNoLeader` without the second, and `TestTermOfADivergedSoleVoterHidesNoLeader` without the fourth.
 
 **Cost.** A cluster of one starts 2.5 s later. With one replica, a restart waits for all coordinators.

@@ -11,6 +11,6 @@ report as outdated after 30 s. The node pages update too, a suspended node is al
 large cluster has no known duration.
 
 **Tests.** `TestAtRiskPageReportsAnOutageAndScansAgainAfterIt`, `TestNodePagesUpdateThemselves`,
-`TestOverviewIsNotSafeBeforeTheNodesHaveReported`.
+`TestOverviewIsNotSafeWhileUnreportedNodesCouldChangeThat`.
 
 **Cost.** An open page keeps the coordinators scanning for an eleventh of the time.
