@@ -126,7 +126,10 @@ func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit fun
 		}
 	}
 	err := verify.ScanShard(ctx, run.coordinators, shard, verify.Scope{}, func(page []record.View) error {
-		offers := collectOffers(ctx, page, listings)
+		offers := collectOffers(ctx, page, listings, min(concurrentListings, run.config.GetMaxConcurrentNodes()))
+		if observePage := run.config.ObservePage; observePage != nil {
+			observePage("adopt unlisted pieces", page)
+		}
 		for _, list := range listings {
 			if list.err != nil && !errors.Is(list.err, errListingUnsupported) {
 				run.failedNodes.Store(list.alias, true)
@@ -141,7 +144,7 @@ func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit fun
 }
 
 // collectOffers returns the segments of page of which some node holds an unlisted piece.
-func collectOffers(ctx context.Context, page []record.View, listings []*listing) []segmentOffers {
+func collectOffers(ctx context.Context, page []record.View, listings []*listing, concurrency int) []segmentOffers {
 	segmentIDs := make([]ids.SegmentID, len(page))
 	segments := make([]segmentOffers, len(page))
 	for index, view := range page {
@@ -150,7 +153,7 @@ func collectOffers(ctx context.Context, page []record.View, listings []*listing)
 	}
 	entries := make([][]piecelist.Entry, len(listings))
 	var fetches errgroup.Group
-	fetches.SetLimit(concurrentListings)
+	fetches.SetLimit(concurrency)
 	for index, list := range listings {
 		if !list.isExhausted() {
 			fetches.Go(func() error {

@@ -95,7 +95,7 @@ func TestOnlyAPieceUnderTheSegmentsRootIsAdopted(t *testing.T) {
 		testcheck.RequireNoError(t, err)
 
 		source := func(ctx context.Context, visit func([]segmentOffers) error) error {
-			return visit(collectOffers(ctx, []record.View{stored}, []*listing{{config: &config, alias: 1}}))
+			return visit(collectOffers(ctx, []record.View{stored}, []*listing{{config: &config, alias: 1}}, concurrentListings))
 		}
 		view, _ := config.Cluster.GetView()
 		adoptedCount := -1

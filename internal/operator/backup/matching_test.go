@@ -40,7 +40,7 @@ func TestReturnedNodeOffersThePiecesThatWereMarkedUnread(t *testing.T) {
 	// Neither node has a recent piece.
 	listings := []*listing{{alias: 1, offersLostPieces: true, hasEnded: true}, {alias: 2, hasEnded: true}}
 	var holders []uint32
-	for _, segment := range collectOffers(t.Context(), []record.View{stored}, listings) {
+	for _, segment := range collectOffers(t.Context(), []record.View{stored}, listings, concurrentListings) {
 		for _, adoption := range segment.selectAdoptions(nil, &fleet.Table{}) {
 			holders = append(holders, adoption.NewHolder)
 		}

@@ -88,6 +88,7 @@ func verifyOffers(ctx context.Context, config verify.Config,
 	source func(ctx context.Context, visit func([]segmentOffers) error) error,
 	report func(context.Context, []segmentOffers, map[heldPiece]defect) error,
 ) error {
+	config.ObservePage = nil // source sees all pages, and the verification only those with offers.
 	var mutex sync.Mutex
 	batchesByFirstSegment := map[ids.SegmentID][]segmentOffers{}
 	// A listed piece that verifies keeps its slot, and the offers of its number are then collected as garbage.

@@ -71,6 +71,10 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 	state := run.getNodeState(alias)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
+	if err := run.nodePermits.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer run.nodePermits.Release(1)
 	for len(reads) > 0 {
 		node := run.getNode(alias)
 		if node == nil || state.isSkipped(node.Facts) {

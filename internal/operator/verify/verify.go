@@ -27,6 +27,8 @@ const (
 	concurrentPages = 8
 	// concurrentNodes limits the nodes that one page reads from at once.
 	concurrentNodes = 1024
+	// poolShareDivisor leaves connections for another user of the pool, and for those that are being closed.
+	poolShareDivisor = 3
 	// memoryLimit bounds the piece bytes of all calls in flight.
 	memoryLimit = 512 << 20
 	// DefaultNodeTimeout is the default of Config.NodeTimeout.
@@ -65,9 +67,16 @@ type Config struct {
 	HasFailed func(ids.NodeAlias) bool
 	// DelayBudget, if set, leaves the pieces of a much slower node unread.
 	DelayBudget *DelayBudget
+	// ObservePage, if set, is called concurrently with each page that step has processed.
+	ObservePage func(step string, page []record.View)
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
 	// that have a listed piece that did not verify. Its error ends the run.
 	ReportDefects func(ctx context.Context, page []record.View, defects []Defects) error
+}
+
+// GetMaxConcurrentNodes returns the number of nodes that one user of Pool may call at once.
+func (config Config) GetMaxConcurrentNodes() int {
+	return max(config.Pool.GetMaxConnections()/poolShareDivisor, 1)
 }
 
 // Defects lists the pieces of one segment that did not verify.
@@ -96,9 +105,9 @@ type pieceRead struct {
 }
 
 type verifier struct {
-	config    Config
-	memory    *semaphore.Weighted
-	scheduler *transfer.Scheduler
+	config              Config
+	memory, nodePermits *semaphore.Weighted
+	scheduler           *transfer.Scheduler
 
 	// mutex guards the following fields.
 	mutex       sync.Mutex
@@ -123,6 +132,7 @@ func VerifySegments(ctx context.Context, config Config, source PageSource) (Repo
 		scheduler:   scheduler,
 		config:      config,
 		memory:      semaphore.NewWeighted(memoryLimit),
+		nodePermits: semaphore.NewWeighted(int64(config.GetMaxConcurrentNodes())),
 		nodes:       map[ids.NodeAlias]*nodeState{},
 		nodeReports: map[ids.NodeAlias]*NodeReport{},
 		report: Report{
@@ -171,6 +181,9 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 		if err := reportDefects(ctx, page, listDefects(page, outcomes)); err != nil {
 			return err
 		}
+	}
+	if observePage := run.config.ObservePage; observePage != nil {
+		observePage("read the listed pieces", page)
 	}
 	view, _ := run.config.Cluster.GetView()
 	assessor := ranking.NewAssessor(view)

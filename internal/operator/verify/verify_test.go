@@ -106,6 +106,16 @@ func newRepeatingSource(page []record.View, pageCount int) verify.PageSource {
 	}
 }
 
+func TestNodesMayOutnumberTheConnections(t *testing.T) {
+	config := startCluster(t)
+	config.Pool = piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: 12})
+	defer config.Pool.Close()
+	report, err := verify.VerifySegments(t.Context(), config, newRepeatingSource([]record.View{newRecord(t, config, ids.TotalPieces)}, 3))
+	if expected := ids.TotalPieces - faultyPieceCount; err != nil || report.MinVerifiedPieces != expected {
+		t.Errorf("VerifySegments returned %d verified pieces and %v, expected %d", report.MinVerifiedPieces, err, expected)
+	}
+}
+
 func TestReportCountsOnlyVerifiedPieces(t *testing.T) {
 	config := startCluster(t)
 	var page []record.View

@@ -3,17 +3,25 @@ package inspect
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
 
-// maxListedNodes bounds the text report. The JSON report lists every node.
-const maxListedNodes = 20
+const (
+	// maxListedNodes bounds the text report. The JSON report lists every node.
+	maxListedNodes = 20
+	// reservedDescriptorCount covers the standard streams, the coordinators and name resolution.
+	reservedDescriptorCount = 48
+	minConnectionCount      = 3
+)
 
 type verifyOptions struct {
 	bucketName     string
@@ -65,12 +73,18 @@ func (options *verifyOptions) verifyCluster(
 func (cluster cluster) startVerifier(
 	ctx context.Context, nodeTimeout time.Duration,
 ) (config verify.Config, stop func()) {
-	pool := piecerpc.NewPool(piecerpc.PoolConfig{})
+	descriptorLimit := processlimit.GetDescriptorLimit()
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: max(min(descriptorLimit*3/4, descriptorLimit-reservedDescriptorCount), minConnectionCount)})
 	// A long run must learn of the nodes that join or move meanwhile.
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher errgroup.Group
 	watcher.Go(func() error { return cluster.fleet.Run(ctx) })
-	return verify.Config{Cluster: cluster.fleet, Pool: pool, NodeTimeout: nodeTimeout}, func() {
+	progress := &scanProgress{segmentCounts: map[string]int{}}
+	watcher.Go(func() error {
+		poll.RunAtEachTick(ctx, progressInterval, func() { progress.writeLine(os.Stderr) })
+		return nil
+	})
+	return verify.Config{Cluster: cluster.fleet, Pool: pool, NodeTimeout: nodeTimeout, ObservePage: progress.observePage}, func() {
 		cancel()
 		_ = watcher.Wait() // Run ends only because it was canceled.
 		pool.Close()

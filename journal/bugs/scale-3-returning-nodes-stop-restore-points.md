@@ -1,0 +1,23 @@
+# scale-3: no restore point was added while the fleet reconnected
+
+**Found by** a model testing the product.
+
+**Effect.** With 7,200 returning nodes and coordinators of one core each, acknowledged writes were in no point for up to 26 s.
+
+**Cause.** Thousands of runnable TLS handshakes delayed every message by seconds. That widened the window of a cut, and fixed timeouts discarded slow cuts.
+
+**Fix.** Each row adds to the previous ones. All ran once, with up to three outages, on a host of 32 cores with a load of 30 to 130, so the rows are not exactly comparable.
+
+| Change | Gaps over 10 s | Writes without a point for over 10 s |
+|---|---|---|
+| A coordinator takes the cut ([archive-2](archive-2-distant-backup-adds-no-point.md)) | 47 s, in the only outage | 2 |
+| At most one runnable inbound handshake for each core | 13 and 11 s | 0 |
+| The same for dial-backs | 14 and 23 s | 0 |
+| A slow cut continues while another coordinator is asked, and delays writes at once | 17 s | 0 |
+| Twice the time for the marks, and fewer concurrent dials of order probes | None | 0 |
+
+A cut still fails if a group changes its leader during it, which overloaded coordinators do several times a second.
+
+**Cost.** Such coordinators can delay writes for up to 2 s for a cut.
+
+**Test.** `TestOnlyHandshakesWithInputHoldOneOfFewPermits`.
