@@ -215,7 +215,7 @@ func (current *session) checkIncarnation(incarnation ids.Incarnation, cut replic
 	incarnation = max(incarnation, ids.Incarnation(control.GetState().GetConfiguration().GetEpoch()))
 	if incarnation < current.archivedIncarnation && len(cut.Responders) > 0 {
 		return fmt.Errorf("the coordinators have cluster incarnation %d, which %d in the archive has superseded: "+
-			"give the backup the addresses of the new ones", incarnation, current.archivedIncarnation)
+			"give the backup the addresses of the new ones, or a new directory if you have abandoned those", incarnation, current.archivedIncarnation)
 	}
 	return nil
 }

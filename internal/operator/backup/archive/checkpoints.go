@@ -34,10 +34,8 @@ func scanCheckpoints(stored storedFile, filePosition int64, visit func(storedChe
 	if stored.size < firstCheckpointPosition {
 		return fmt.Errorf("%s: %w", stored.path, errDamagedFrame)
 	}
-	if _, err := file.Seek(filePosition, io.SeekStart); err != nil {
-		return err
-	}
-	frames := frameReader{source: bufio.NewReader(file), offset: stored.offset + filePosition}
+	// A running backup may have added checkpoints since, whose changes the inventory lacks.
+	frames := frameReader{source: bufio.NewReader(io.NewSectionReader(file, filePosition, stored.size-filePosition)), offset: stored.offset + filePosition}
 	for {
 		checkpoint := storedCheckpoint{segmentOffset: stored.offset, filePosition: frames.offset - stored.offset}
 		payload, err := frames.readFrame()
@@ -75,7 +73,7 @@ func readSummaries(directory string) (files *inventory, summaries []pointsSummar
 	}
 	for _, file := range files.points {
 		summary, err := readSummary(file)
-		if err = ignoreDamage(err); err != nil {
+		if err = ignoreDamage(err); err != nil && !errors.Is(err, os.ErrNotExist) { // A running backup removes the oldest files.
 			return nil, nil, err
 		}
 		if summary.lastCheckpoint.Checkpoint != nil {

@@ -266,3 +266,15 @@ func TestPointsOfBothReleasesKeepTheirOrder(t *testing.T) {
 		t.Errorf("List returned %+v and %v, expected one span", listing, err)
 	}
 }
+
+func TestPointThatIsAddedDuringASearchIsNoDamage(t *testing.T) {
+	t.Parallel()
+	model := newModelBackup(t)
+	files, err := readInventory(model.directory)
+	testcheck.RequireNoError(t, err)
+	model.addWrittenPoint(0)
+	points, err := files.listPoints()
+	if warnings := files.newListing(points).Warnings; err != nil || len(warnings) > 0 {
+		t.Errorf("the listing has the warnings %q and the error %v, expected none", warnings, err)
+	}
+}
