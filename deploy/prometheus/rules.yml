@@ -239,6 +239,14 @@ groups:
           summary: "The spool of worker {{ $labels.instance }} is full or fails, so it may discard rebuilt pieces."
           runbook: docs/runbooks.md#workerspoolfailing
 
+      - alert: WorkerShardsUnreachable
+        expr: nimbara_worker_unreachable_shards > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.instance }} gets no repair work from {{ $value }} shards, whose leaders do not answer it."
+          runbook: docs/runbooks.md#workershardsunreachable
+
       - alert: WorkersAbsent
         expr: max(nimbara_audit_workers_absent) == 1
         for: 5m

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -89,6 +90,7 @@ func RunWithPool(
 	if err != nil {
 		return err
 	}
+	poolConfig.ReceivedSize = new(atomic.Int64)
 	pool := piecerpc.NewPool(poolConfig)
 	defer pool.Close()
 

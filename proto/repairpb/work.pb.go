@@ -33,8 +33,10 @@ type ReportQueueRequest struct {
 	// These include the leased segments. They are 0 without repair.emergency_bandwidth_limit.
 	UrgentSegmentCount uint64 `protobuf:"varint,5,opt,name=urgent_segment_count,json=urgentSegmentCount,proto3" json:"urgent_segment_count,omitempty"`
 	InjuredBytes       uint64 `protobuf:"varint,6,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last ReportQueueResponse.has_large_backlog that the sender has recently received, perhaps from an earlier leader.
+	HadLargeBacklog bool `protobuf:"varint,7,opt,name=had_large_backlog,json=hadLargeBacklog,proto3" json:"had_large_backlog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportQueueRequest) Reset() {
@@ -109,12 +111,21 @@ func (x *ReportQueueRequest) GetInjuredBytes() uint64 {
 	return 0
 }
 
+func (x *ReportQueueRequest) GetHadLargeBacklog() bool {
+	if x != nil {
+		return x.HadLargeBacklog
+	}
+	return false
+}
+
 type ReportQueueResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No injured segment waits in any shard, most workers are idle, and the leased work is a small rest or has stalled.
-	IsInTail      bool `protobuf:"varint,1,opt,name=is_in_tail,json=isInTail,proto3" json:"is_in_tail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsInTail bool `protobuf:"varint,1,opt,name=is_in_tail,json=isInTail,proto3" json:"is_in_tail,omitempty"`
+	// repair.emergency_bandwidth_limit applies until no injured segment is left.
+	HasLargeBacklog bool `protobuf:"varint,2,opt,name=has_large_backlog,json=hasLargeBacklog,proto3" json:"has_large_backlog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportQueueResponse) Reset() {
@@ -154,6 +165,13 @@ func (x *ReportQueueResponse) GetIsInTail() bool {
 	return false
 }
 
+func (x *ReportQueueResponse) GetHasLargeBacklog() bool {
+	if x != nil {
+		return x.HasLargeBacklog
+	}
+	return false
+}
+
 type PlanBatchRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	MaxSegments uint32                 `protobuf:"varint,1,opt,name=max_segments,json=maxSegments,proto3" json:"max_segments,omitempty"`
@@ -167,6 +185,8 @@ type PlanBatchRequest struct {
 	WorkerId uint64 `protobuf:"fixed64,6,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
 	// If not 0, the batch takes over segments whose lease age with another worker is at least this.
 	TakeoverAgeMs uint64 `protobuf:"varint,7,opt,name=takeover_age_ms,json=takeoverAgeMs,proto3" json:"takeover_age_ms,omitempty"`
+	// The shards whose leaders do not answer the worker.
+	SkippedShards []uint32 `protobuf:"varint,8,rep,packed,name=skipped_shards,json=skippedShards,proto3" json:"skipped_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +268,13 @@ func (x *PlanBatchRequest) GetTakeoverAgeMs() uint64 {
 		return x.TakeoverAgeMs
 	}
 	return 0
+}
+
+func (x *PlanBatchRequest) GetSkippedShards() []uint32 {
+	if x != nil {
+		return x.SkippedShards
+	}
+	return nil
 }
 
 type PlanBatchResponse struct {
@@ -1189,7 +1216,7 @@ var File_repairpb_work_proto protoreflect.FileDescriptor
 
 const file_repairpb_work_proto_rawDesc = "" +
 	"\n" +
-	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\xe5\x02\n" +
+	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\x91\x03\n" +
 	"\x12ReportQueueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12\x1f\n" +
@@ -1197,13 +1224,15 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"byteCounts\x12Z\n" +
 	"\rlease_ages_ms\x18\x04 \x03(\v26.nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntryR\vleaseAgesMs\x120\n" +
 	"\x14urgent_segment_count\x18\x05 \x01(\x04R\x12urgentSegmentCount\x12#\n" +
-	"\rinjured_bytes\x18\x06 \x01(\x04R\finjuredBytes\x1a>\n" +
+	"\rinjured_bytes\x18\x06 \x01(\x04R\finjuredBytes\x12*\n" +
+	"\x11had_large_backlog\x18\a \x01(\bR\x0fhadLargeBacklog\x1a>\n" +
 	"\x10LeaseAgesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"_\n" +
 	"\x13ReportQueueResponse\x12\x1c\n" +
 	"\n" +
-	"is_in_tail\x18\x01 \x01(\bR\bisInTail\"\x89\x02\n" +
+	"is_in_tail\x18\x01 \x01(\bR\bisInTail\x12*\n" +
+	"\x11has_large_backlog\x18\x02 \x01(\bR\x0fhasLargeBacklog\"\xb0\x02\n" +
 	"\x10PlanBatchRequest\x12!\n" +
 	"\fmax_segments\x18\x01 \x01(\rR\vmaxSegments\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12$\n" +
@@ -1212,7 +1241,8 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"skipsMoves\x12)\n" +
 	"\x10skips_background\x18\x05 \x01(\bR\x0fskipsBackground\x12\x1b\n" +
 	"\tworker_id\x18\x06 \x01(\x06R\bworkerId\x12&\n" +
-	"\x0ftakeover_age_ms\x18\a \x01(\x04R\rtakeoverAgeMs\"\x81\x01\n" +
+	"\x0ftakeover_age_ms\x18\a \x01(\x04R\rtakeoverAgeMs\x12%\n" +
+	"\x0eskipped_shards\x18\b \x03(\rR\rskippedShards\"\x81\x01\n" +
 	"\x11PlanBatchResponse\x12I\n" +
 	"\vassignments\x18\x01 \x03(\v2'.nimbara.repair.v1.LeaseSegmentsRequestR\vassignments\x12!\n" +
 	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"U\n" +

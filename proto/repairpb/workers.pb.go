@@ -156,9 +156,11 @@ type WorkerReport struct {
 	Problem    string     `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	Bottleneck Bottleneck `protobuf:"varint,6,opt,name=bottleneck,proto3,enum=nimbara.repair.v1.Bottleneck" json:"bottleneck,omitempty"`
 	// Why rebuilt pieces have recently found no room in the worker's spool, or empty.
-	SpoolProblem  string `protobuf:"bytes,7,opt,name=spool_problem,json=spoolProblem,proto3" json:"spool_problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpoolProblem string `protobuf:"bytes,7,opt,name=spool_problem,json=spoolProblem,proto3" json:"spool_problem,omitempty"`
+	// The shards whose leaders have not answered the worker for longer than an election takes.
+	UnreachableShardCount uint32 `protobuf:"varint,8,opt,name=unreachable_shard_count,json=unreachableShardCount,proto3" json:"unreachable_shard_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
@@ -238,6 +240,13 @@ func (x *WorkerReport) GetSpoolProblem() string {
 		return x.SpoolProblem
 	}
 	return ""
+}
+
+func (x *WorkerReport) GetUnreachableShardCount() uint32 {
+	if x != nil {
+		return x.UnreachableShardCount
+	}
+	return 0
 }
 
 type ReportWorkerResponse struct {
@@ -469,7 +478,7 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\x16repairpb/workers.proto\x12\x11nimbara.repair.v1\"h\n" +
 	"\fWorkerScores\x12-\n" +
 	"\x12reachable_fraction\x18\x01 \x01(\x01R\x11reachableFraction\x12)\n" +
-	"\x10success_fraction\x18\x02 \x01(\x01R\x0fsuccessFraction\"\x99\x02\n" +
+	"\x10success_fraction\x18\x02 \x01(\x01R\x0fsuccessFraction\"\xd1\x02\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x04R\n" +
@@ -481,7 +490,8 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\n" +
 	"bottleneck\x18\x06 \x01(\x0e2\x1d.nimbara.repair.v1.BottleneckR\n" +
 	"bottleneck\x12#\n" +
-	"\rspool_problem\x18\a \x01(\tR\fspoolProblem\"a\n" +
+	"\rspool_problem\x18\a \x01(\tR\fspoolProblem\x126\n" +
+	"\x17unreachable_shard_count\x18\b \x01(\rR\x15unreachableShardCount\"a\n" +
 	"\x14ReportWorkerResponse\x12I\n" +
 	"\x10best_peer_scores\x18\x01 \x01(\v2\x1f.nimbara.repair.v1.WorkerScoresR\x0ebestPeerScores\"\x14\n" +
 	"\x12ListWorkersRequest\"\x98\x01\n" +

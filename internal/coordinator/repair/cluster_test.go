@@ -70,8 +70,8 @@ type testCluster struct {
 	losses       lossRecorder
 	// reportedShardMask has a bit for each shard of whose work the scheduler has learned.
 	reportedShardMask atomic.Uint32
-	// coordinatorRoundTrip is that of the workers that start afterwards.
-	coordinatorRoundTrip time.Duration
+	// coordinatorLink is that of the workers that start afterwards.
+	coordinatorLink coordinatorLink
 	// workerMemoryBudget is rebuild.Config.MemoryBudget.
 	workerMemoryBudget int64
 	// areWorkersSaturated is rebuild.Config.AreProcessorsSaturated.
@@ -182,7 +182,7 @@ func (cluster *testCluster) startWorkerWithPool(poolConfig piecerpc.PoolConfig) 
 	ctx, stop := context.WithCancel(cluster.t.Context())
 	pool := piecerpc.NewPool(poolConfig)
 	worker := rebuild.NewWorker(rebuild.Config{
-		Coordinator: distantCoordinator{Coordinator: cluster, roundTrip: cluster.coordinatorRoundTrip},
+		Coordinator: distantCoordinator{Coordinator: cluster, coordinatorLink: cluster.coordinatorLink},
 		Fleet:       cluster,
 		Transfers: transfer.NewScheduler(transfer.SchedulerConfig{
 			Pool:             pool,

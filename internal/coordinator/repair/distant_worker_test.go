@@ -1,7 +1,9 @@
 package repair_test
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,10 +13,20 @@ import (
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
-// distantCoordinator adds roundTrip to the calls on the path of a repair.
+// leaseTimeout is that of package rebuild.
+const leaseTimeout = 2 * time.Second
+
+// coordinatorLink is a worker's route to the coordinators.
+type coordinatorLink struct {
+	// roundTrip is added to the calls on the path of a repair.
+	roundTrip time.Duration
+	// losesLease, if set, selects the requests for segments whose responses do not arrive.
+	losesLease func(*repairpb.LeaseSegmentsRequest) bool
+}
+
 type distantCoordinator struct {
 	rebuild.Coordinator
-	roundTrip time.Duration
+	coordinatorLink
 }
 
 func callWithDelay[Request, Response any](
@@ -44,6 +56,9 @@ func (distant distantCoordinator) LeaseBytes(ctx context.Context, request *repai
 
 func (distant distantCoordinator) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest,
 ) (*repairpb.LeaseSegmentsResponse, error) {
+	if distant.losesLease != nil && distant.losesLease(request) {
+		return nil, cmp.Or(poll.SleepFor(ctx, leaseTimeout), context.DeadlineExceeded)
+	}
 	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.LeaseSegments, request)
 }
 
@@ -60,7 +75,7 @@ func TestDistantWorkerReachesTheBandwidthLimit(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 				cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "1MB"})
 				cluster.addSegments(400, smallSize, health)
-				cluster.coordinatorRoundTrip = 700 * time.Millisecond // The worker's 500 ms, and a quorum round of 200 ms.
+				cluster.coordinatorLink.roundTrip = 700 * time.Millisecond // The worker's 500 ms, and a quorum round of 200 ms.
 				cluster.startWorker()
 				time.Sleep(interval)
 				before, err := cluster.getTotals()
@@ -75,4 +90,34 @@ func TestDistantWorkerReachesTheBandwidthLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnreachableShardDelaysNoOtherAndIsReported(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "1MB"})
+		cluster.addSegments(40, smallSize, 36)
+		cluster.addSegments(40, smallSize, 40)
+		var isReachable atomic.Bool
+		cluster.coordinatorLink.losesLease = func(request *repairpb.LeaseSegmentsRequest) bool {
+			return request.Shard == 0 && !isReachable.Load()
+		}
+		cluster.startWorker()
+		time.Sleep(20 * time.Second)
+		totals, err := cluster.getTotals()
+		testcheck.RequireNoError(t, err)
+		if shardCount := cluster.worker.GetUnreachableShardCount(); totals.queued != 40 || shardCount != 1 {
+			t.Errorf("%d segments are queued and %d shards unreachable, expected the 40 of 1 shard", totals.queued, shardCount)
+		}
+		isReachable.Store(true)
+		cluster.waitUntilRepaired()
+	})
+}
+
+func TestWorkerOnASlowLinkLeasesBatchesThatArriveInTime(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(400, smallSize, 36)
+		cluster.coordinatorLink.losesLease = func(request *repairpb.LeaseSegmentsRequest) bool { return request.MaxSegments > 100 }
+		cluster.startWorker()
+		cluster.waitUntilRepaired()
+	})
 }

@@ -80,6 +80,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		previous = view
 		now := time.Now()
 		repairQueue.Advance(now)
+		repairQueue.StartTrialRetry(schedule.NewRankBounds(view.Settings).UrgentEnd, now)
 		term.traffic.expireLeases(now)
 		// Ticks are counted instead of time, because no lease can commit while this process is paused.
 		leaseAges := repairQueue.AgeLeases(maintenanceInterval, queue.AgingRules{
@@ -157,6 +158,9 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 			Shard: uint32(term.shard), LeaseAgesMs: map[uint64]uint64{},
 			UrgentSegmentCount: uint64(demand.UrgentSegmentCount), InjuredBytes: uint64(demand.InjuredBytes),
 		}
+		if confirmedAt := service.largeBacklogAt.Load(); confirmedAt != nil {
+			request.HadLargeBacklog = time.Since(*confirmedAt) < schedule.BacklogLifetime
+		}
 		for worker, leaseAge := range *term.leaseAges.Load() {
 			request.LeaseAgesMs[uint64(worker)] = uint64(leaseAge.Milliseconds())
 		}
@@ -173,6 +177,9 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 			continue
 		}
 		term.isInTail.Store(response.GetIsInTail())
+		if response.GetHasLargeBacklog() {
+			service.largeBacklogAt.Store(new(time.Now()))
+		}
 		reported = waiting
 		reportedAt = time.Now()
 	}

@@ -76,6 +76,8 @@ type Service struct {
 	// terms is indexed by shard, and has nil for a shard with another leader.
 	terms        []atomic.Pointer[shardTerm]
 	commitWindow *commitWindow
+	// largeBacklogAt is when the scheduler last stated a large backlog, or nil. It restores that state in the next leader.
+	largeBacklogAt atomic.Pointer[time.Time]
 }
 
 // NewService returns a Service that serves while Run is active.

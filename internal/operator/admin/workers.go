@@ -43,6 +43,10 @@ func (status *Status) addWorkers(reports []*repairpb.WorkerReport) {
 			status.addAlert("worker_spool_failing",
 				"worker %s may discard rebuilt pieces that wait for slow nodes: %s", report.Name, report.SpoolProblem)
 		}
+		if report.UnreachableShardCount > 0 {
+			status.addAlert("worker_shards_unreachable",
+				"worker %s gets no repair work from %d shards, whose leaders do not answer it", report.Name, report.UnreachableShardCount)
+		}
 		if report.Bottleneck != repairpb.Bottleneck_BOTTLENECK_NONE {
 			workerCounts[report.Bottleneck]++
 		}

@@ -33,11 +33,17 @@ var workShareGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 	Help: "Part of its capacity that the worker uses for repair: 0 while it is suspended, 1 normally.",
 }, []string{"worker"})
 
+var unreachableShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "nimbara_worker_unreachable_shards",
+	Help: "Shards whose leaders do not answer the worker's requests for repair work.",
+})
+
 // Config holds the dependencies of a Monitor.
 type Config struct {
 	WorkerName string
 	Fleet      fleet.Source
-	// PoolConfig is that of the worker's transfers, so that probes take the same route.
+	// PoolConfig is that of the worker's transfers, so that probes take the same route. Its ReceivedSize, if any,
+	// counts only those transfers.
 	PoolConfig   piecerpc.PoolConfig
 	Coordinators *router.Router
 	Logger       *slog.Logger
@@ -66,6 +72,7 @@ func NewMonitor(config Config) *Monitor {
 type RepairStatus interface {
 	GetBottleneck() repairpb.Bottleneck
 	GetSpoolProblem() string
+	GetUnreachableShardCount() int
 }
 
 // Run probes nodes and exchanges reports until ctx is canceled.
@@ -80,6 +87,8 @@ func (monitor *Monitor) Run(ctx context.Context, repair RepairStatus) error {
 		report := monitor.updateWorkShare(bestPeer, time.Now())
 		report.Bottleneck = repair.GetBottleneck()
 		report.SpoolProblem = repair.GetSpoolProblem()
+		report.UnreachableShardCount = uint32(repair.GetUnreachableShardCount())
+		unreachableShardsGauge.Set(float64(report.UnreachableShardCount))
 		response, err := router.CallMethod(callContext, monitor.config.Coordinators, ids.ControlGroup,
 			repairpb.NewWorkerServiceClient, repairpb.WorkerServiceClient.ReportWorker, report)
 		if err != nil {

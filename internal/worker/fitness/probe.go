@@ -18,12 +18,15 @@ const (
 	probeTimeout = 3 * time.Second
 	// With probesPerRound, a round finds none of a reachable half of the nodes once in 65,000 times.
 	probesPerRound = 16
+	// minSaturatedSize is a tenth of what the slowest supported link receives in probeTimeout.
+	minSaturatedSize = 375_000
 )
 
 // runProbes keeps monitor.reachable current until ctx is canceled.
 func (monitor *Monitor) runProbes(ctx context.Context) {
 	poll.RunAtEachTick(ctx, probeInterval, func() {
 		startedAt := time.Now()
+		receivedSize := monitor.getReceivedSize()
 		reachable := monitor.probeNodes(ctx)
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()
@@ -31,12 +34,21 @@ func (monitor *Monitor) runProbes(ctx context.Context) {
 		case monitor.lastSuccessAt.After(startedAt):
 			// Probes also time out when useful transfers saturate the worker's own link.
 			monitor.reachable = max(monitor.reachable, reachable)
+		case reachable == 0 && monitor.getReceivedSize()-receivedSize >= minSaturatedSize:
+			// The reads of large segments fill the link's queue long before the first piece is stored.
 		case reachable == 0 || monitor.reachable == 0:
 			monitor.reachable = reachable
 		default:
 			monitor.reachable = (monitor.reachable + reachable) / 2
 		}
 	})
+}
+
+func (monitor *Monitor) getReceivedSize() int64 {
+	if counter := monitor.config.PoolConfig.ReceivedSize; counter != nil {
+		return counter.Load()
+	}
+	return 0
 }
 
 // probeNodes returns the part of a sample of online nodes that accepts a new connection, or 1
@@ -49,7 +61,9 @@ func (monitor *Monitor) probeNodes(ctx context.Context) float64 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	pool := piecerpc.NewPool(monitor.config.PoolConfig)
+	poolConfig := monitor.config.PoolConfig
+	poolConfig.ReceivedSize = nil
+	pool := piecerpc.NewPool(poolConfig)
 	defer pool.Close()
 	var answerCount atomic.Int64
 	var probes sync.WaitGroup

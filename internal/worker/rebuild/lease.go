@@ -50,6 +50,8 @@ type lease struct {
 	urgentThreshold int
 	// plannedBytes is the scheduler's estimate of the lease's transfers. It is 0 unless the segments are injured.
 	plannedBytes int64
+	// requestDuration is that of LeaseSegments, whether or not it succeeded.
+	requestDuration time.Duration
 	// isReleased is set once the worker offers the segments to others.
 	isReleased atomic.Bool
 	// trialEndsAt is zero unless the lease is a takeover.
@@ -187,6 +189,8 @@ func (worker *Worker) abandonIfObsolete(lease *lease) {
 // leaseBatch returns nil if there is no work. It can return both a batch and the
 // error of some shards.
 func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*batch, error) {
+	request.MaxSegments = min(request.MaxSegments, uint32(worker.batchSizer.getSegmentLimit()))
+	request.SkippedShards = worker.unreachableShards.listShards(0)
 	plan, err := worker.Coordinator.PlanBatch(ctx, request)
 	if err != nil {
 		return nil, err
@@ -207,16 +211,21 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	errs := make([]error, len(plan.Assignments))
 	var calls sync.WaitGroup
 	for index, assignment := range plan.Assignments {
-		calls.Go(func() { jobsByShard[index], errs[index] = batch.leaseJobs(assignment, &batch.leases[index]) })
+		calls.Go(func() { jobsByShard[index], errs[index] = batch.leaseJobs(ctx, assignment, &batch.leases[index]) })
 	}
 	calls.Wait()
+	var segmentCount int
+	var maxDuration time.Duration
 	for index, jobs := range jobsByShard {
+		segmentCount += int(plan.Assignments[index].MaxSegments)
+		maxDuration = max(maxDuration, batch.leases[index].requestDuration)
 		if len(jobs) == 0 {
 			worker.leases.removeMember(&batch.leases[index])
 		} else {
 			batch.openLeaseCount++
 		}
 	}
+	worker.batchSizer.recordBatch(segmentCount, maxDuration)
 	batch.jobs = slices.Concat(jobsByShard...)
 	return batch, errors.Join(errs...)
 }
@@ -241,11 +250,16 @@ func limitAssignments(assignments []*repairpb.LeaseSegmentsRequest, healthLimit 
 	return assignments
 }
 
-// leaseJobs leases the segments of assignment, and fills and registers lease.
-func (batch *batch) leaseJobs(assignment *repairpb.LeaseSegmentsRequest, lease *lease) ([]*job, error) {
+// leaseJobs leases the segments of assignment, and fills and registers lease. workerContext is that of Run.
+func (batch *batch) leaseJobs(workerContext context.Context, assignment *repairpb.LeaseSegmentsRequest, lease *lease) ([]*job, error) {
 	worker := batch.worker
+	sentAt := time.Now()
 	response, err := worker.Coordinator.LeaseSegments(batch.ctx, assignment)
+	lease.requestDuration = time.Since(sentAt)
 	worker.leasingBytes.Add(-lease.plannedBytes)
+	if err != nil && batch.ctx.Err() == nil {
+		worker.skipShard(workerContext, assignment.Shard)
+	}
 	if err != nil || len(response.Records) == 0 {
 		return nil, err
 	}

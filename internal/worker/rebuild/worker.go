@@ -86,6 +86,9 @@ type Worker struct {
 	policies     *policyCache
 	copyFailures copyFailureTracker
 	statistics   statistics
+
+	unreachableShards unreachableShards
+	batchSizer        batchSizer
 	// connectionSeed is random, so that workers connect to different nodes first.
 	connectionSeed uint32
 }

@@ -51,6 +51,7 @@ type Queue struct {
 	hasDiscardedRepair, hasDiscardedMove bool
 	// salvageFailureCount is the number of failed urgent salvage attempts that no success has made up for.
 	salvageFailureCount int
+	trial               trialRetry
 }
 
 // New returns an empty queue. now is any reading of the callers' monotonic clock.

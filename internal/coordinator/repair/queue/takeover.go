@@ -148,6 +148,7 @@ func (queue *Queue) RecordProgress(id LeaseID, segment ids.SegmentID, isRepair b
 		leased.lease = id
 	}
 	leased.leaseAge = min(leased.leaseAge, 0)
+	defer queue.completeTrialRetry(segment)
 	if isRepair {
 		// A salvage attempt that stores pieces is a repair, and must not lose its lease by succeeding.
 		leased.leasedRank = min(leased.leasedRank, ranking.RankRestoringMove-1)

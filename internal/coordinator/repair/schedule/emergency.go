@@ -8,10 +8,16 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
+// BacklogLifetime is the time for which a large backlog outlasts the reports of it, so that a failover or a pause of
+// the leader does not end the emergency.
+const BacklogLifetime = time.Minute
+
 // emergencyTracker applies bandwidth.Emergency to the reports of the shards. It is not safe for concurrent use.
 type emergencyTracker struct {
 	emergency bandwidth.Emergency
 	reports   map[ids.ShardID]demandReport
+	// hasBacklogEnded is set once this term has seen the end of a large backlog. The shards' memory is then outdated.
+	hasBacklogEnded bool
 	// nextOrdinaryBatchAt is when an emergency next permits a batch whose segments are not injured.
 	nextOrdinaryBatchAt time.Time
 }
@@ -21,18 +27,31 @@ type demandReport struct {
 	reportedAt time.Time
 }
 
+// recordReport takes repairpb.ReportQueueRequest.HadLargeBacklog.
+func (tracker *emergencyTracker) recordReport(shard ids.ShardID, report demandReport, hadLargeBacklog bool) {
+	tracker.reports[shard] = report
+	if hadLargeBacklog && report.demand.InjuredBytes > 0 && !tracker.hasBacklogEnded {
+		tracker.emergency.HasLargeBacklog = true
+	}
+}
+
 // updateEmergency reports whether repair.emergency_bandwidth_limit applies at now.
 func (tracker *emergencyTracker) updateEmergency(values settings.Values, now time.Time) bool {
 	var sum bandwidth.Demand
 	for shard, report := range tracker.reports {
-		if report.demand.InjuredBytes == 0 || now.Sub(report.reportedAt) > ReportLifetime {
+		age := now.Sub(report.reportedAt)
+		if report.demand.InjuredBytes == 0 || age > BacklogLifetime {
 			delete(tracker.reports, shard)
 			continue
 		}
-		sum.UrgentSegmentCount += report.demand.UrgentSegmentCount
+		if age <= ReportLifetime {
+			sum.UrgentSegmentCount += report.demand.UrgentSegmentCount
+		}
 		sum.InjuredBytes += report.demand.InjuredBytes
 	}
+	hadLargeBacklog := tracker.emergency.HasLargeBacklog
 	tracker.emergency.ApplyDemand(sum, values)
+	tracker.hasBacklogEnded = tracker.hasBacklogEnded || (hadLargeBacklog && !tracker.emergency.HasLargeBacklog)
 	return tracker.emergency.IsActive()
 }
 

@@ -36,3 +36,22 @@ func TestEmergencyKeepsOtherWorkAtTheOrdinaryLimit(t *testing.T) {
 		t.Error("an expired report keeps the emergency")
 	}
 }
+
+func TestLargeBacklogOutlastsAFailoverAndAPauseButNotItsEnd(t *testing.T) {
+	values, err := settings.Values{}.WithOverrides(map[string]string{
+		"repair.bandwidth_limit": "1000", "repair.emergency_bandwidth_limit": "9000",
+	})
+	testcheck.RequireNoError(t, err)
+	now := time.Unix(0, 0)
+	tracker := emergencyTracker{reports: map[ids.ShardID]demandReport{}}
+	for _, step := range []struct {
+		injuredBytes int64
+		age          time.Duration
+		expected     bool
+	}{{1, 0, true}, {1, 2 * ReportLifetime, true}, {0, 0, false}, {1, 0, false}} {
+		tracker.recordReport(0, demandReport{demand: bandwidth.Demand{InjuredBytes: step.injuredBytes}, reportedAt: now}, true)
+		if actual := tracker.updateEmergency(values, now.Add(step.age)); actual != step.expected {
+			t.Errorf("after %+v the emergency is %t", step, actual)
+		}
+	}
+}

@@ -57,6 +57,22 @@ func (planner *Planner) SetHistogram(shard ids.ShardID, waiting ranking.Histogra
 	planner.shards[shard] = shardQueue{waiting: waiting, reportedAt: now}
 }
 
+// HideShards omits the work of shards from every plan until restore is called. It ignores unknown shards.
+func (planner *Planner) HideShards(shards []uint32) (restore func()) {
+	hidden := map[uint32]shardQueue{}
+	for _, shard := range shards {
+		if _, isHidden := hidden[shard]; !isHidden && int(shard) < len(planner.shards) {
+			hidden[shard] = planner.shards[shard]
+			planner.shards[shard] = shardQueue{}
+		}
+	}
+	return func() {
+		for shard, queue := range hidden {
+			planner.shards[shard] = queue
+		}
+	}
+}
+
 // RankBounds divides the ranks of repairs by ranking.Priority. Each field is the end of a range,
 // exclusive.
 type RankBounds struct {

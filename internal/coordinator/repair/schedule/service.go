@@ -144,16 +144,19 @@ func (service *Service) ReportQueue(
 	defer term.mutex.Unlock()
 	term.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
 	term.planner.SetLeaseAges(ids.ShardID(request.Shard), leaseAges)
-	term.emergency.reports[ids.ShardID(request.Shard)] = demandReport{
+	term.emergency.recordReport(ids.ShardID(request.Shard), demandReport{
 		demand: bandwidth.Demand{
 			UrgentSegmentCount: clampCount(request.UrgentSegmentCount), InjuredBytes: clampCount(request.InjuredBytes),
 		},
 		reportedAt: time.Now(),
-	}
+	}, request.HadLargeBacklog)
 	close(term.reported)
 	term.reported = make(chan struct{})
 	view, _ := service.fleet.GetView()
-	return &repairpb.ReportQueueResponse{IsInTail: term.isInTail(view.Settings, time.Now())}, nil
+	term.emergency.updateEmergency(view.Settings, time.Now())
+	return &repairpb.ReportQueueResponse{
+		IsInTail: term.isInTail(view.Settings, time.Now()), HasLargeBacklog: term.emergency.emergency.HasLargeBacklog,
+	}, nil
 }
 
 // clampCount converts a wire count, leaving room to add and multiply a few of them.
@@ -182,6 +185,7 @@ func (service *Service) PlanBatch(
 		hasCustomers := term.hasCustomers()
 		term.mutex.Lock()
 		response.IsEmergency = term.emergency.updateEmergency(view.Settings, time.Now())
+		restoreShards := term.planner.HideShards(request.SkippedShards)
 		switch {
 		case settings.RepairPaused.Get(view.Settings):
 		case takeoverAge != 0 && !term.balancer.mayTakeOver(ranking.WorkerID(request.WorkerId), time.Now()):
@@ -192,6 +196,7 @@ func (service *Service) PlanBatch(
 			assignments, delay = term.planBatch(ranking.WorkerID(request.WorkerId), limit, bounds, hasCustomers, time.Now())
 			term.emergency.recordBatch(assignments, view.Settings, time.Now())
 		}
+		restoreShards()
 		reported := term.reported
 		term.mutex.Unlock()
 		for _, assignment := range assignments {

@@ -1,0 +1,50 @@
+package queue
+
+import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
+)
+
+// trialRetry is one urgent segment that is retried ahead of its delay. Holders can return without a change of their
+// facts, and only an attempt shows that. The others keep their delays, so a lasting failure wastes little.
+type trialRetry struct {
+	segment ids.SegmentID
+	// urgentEnd is the argument of StartTrialRetry, or 0 before its first trial.
+	urgentEnd ranking.Rank
+}
+
+// StartTrialRetry ends the delay of the longest deferred segment below urgentEnd, unless the last trial is in progress.
+func (queue *Queue) StartTrialRetry(urgentEnd ranking.Rank, now time.Time) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if index, found := queue.indexes[queue.trial.segment]; found && queue.trial.urgentEnd != 0 &&
+		queue.arena.entries[index].state != stateDeferred {
+		return
+	}
+	for index := queue.deferred.head; index != 0; index = queue.arena.entries[index].next {
+		deferred := &queue.arena.entries[index]
+		if deferred.rank < urgentEnd && now.Sub(queue.origin)-time.Duration(deferred.deferredAt) >= minRetryDelay {
+			queue.trial = trialRetry{segment: deferred.id, urgentEnd: urgentEnd}
+			queue.updateEntry(index, queue.getItem(index), stateWaiting)
+			return
+		}
+	}
+}
+
+// completeTrialRetry ends the delay of every urgent segment, if segment is that of the trial. It has gained a piece.
+func (queue *Queue) completeTrialRetry(segment ids.SegmentID) {
+	trial := queue.trial
+	if segment != trial.segment {
+		return
+	}
+	queue.trial = trialRetry{}
+	for index := queue.deferred.head; index != 0; {
+		deferred := queue.arena.entries[index]
+		if deferred.rank < trial.urgentEnd {
+			queue.updateEntry(index, queue.getItem(index), stateWaiting)
+		}
+		index = deferred.next
+	}
+}
