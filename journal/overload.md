@@ -82,3 +82,6 @@ take every permit again. So each resource now has its own bound, which a request
 
 Each is divided between accounts. Weights alone were rejected for the shard: one goroutine applies it, so a weight that protects it leaves the other 127 idle.
 gRPC cancels a stream's context before it has written the response, so the release is tied to the buffer. A connection that closes frees no buffer, so the collector releases those.
+
+At 500 uploads and 2,000 downloads a second, three coordinators used 1.55 to 1.56 cores before these changes and 1.37 to 1.60 after, in three alternating runs on a shared machine.
+The p99 of downloads was 7 to 25 ms before and 13 to 35 ms after. The saturated rate of single requests was not measured. [Batch deletions](bugs/overload-6-follower-backlog-delays-failover.md) are slower at saturation.
