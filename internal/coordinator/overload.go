@@ -47,7 +47,7 @@ var gatedServices = []string{
 }
 
 // refusableMethods of the Metadata service start a customer's operation. Its other methods continue one, so a
-// refusal would waste the pieces that were already transferred. Every method of the other services is refusable.
+// refusal would waste the pieces that were already transferred. The other services refuse all but ChangeKey.
 var refusableMethods = map[string]bool{
 	metadatapb.Metadata_BeginSegment_FullMethodName:  true,
 	metadatapb.Metadata_BeginMutation_FullMethodName: true,
@@ -90,7 +90,8 @@ func newGateInterceptor(
 		described := describeRequest(info.FullMethod, request)
 		if service != metadatapb.Metadata_ServiceDesc.ServiceName {
 			ctx = replication.MarkBackgroundWork(ctx)
-			described.IsRefusable = true
+			// A revocation precedes the requests with which a leaked key may overload its account.
+			described.IsRefusable = info.FullMethod != controlpb.Accounts_ChangeKey_FullMethodName
 		}
 		if !slices.Contains(gatedServices, service) {
 			return handler(ctx, request)

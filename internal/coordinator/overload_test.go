@@ -41,6 +41,7 @@ func TestOverloadRefusesOnlyNewCustomerOperations(t *testing.T) {
 			metadatapb.Metadata_CommitObject_FullMethodName: context.DeadlineExceeded,
 			controlpb.Buckets_ResolveBucket_FullMethodName:  router.ErrOverloaded,
 			controlpb.Accounts_ListKeys_FullMethodName:      router.ErrOverloaded,
+			controlpb.Accounts_ChangeKey_FullMethodName:     context.DeadlineExceeded,
 			nodepb.NodeService_Heartbeat_FullMethodName:     nil,
 		} {
 			if err := callInterceptor(t, intercept, method, func() {}); !errors.Is(err, expected) {
