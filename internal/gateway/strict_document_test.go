@@ -15,7 +15,8 @@ func testMisspelledElementsAreRefused(t *testing.T, f *fixture) {
 	const tag = "<Tag><Key>name</Key><Value>value</Value></Tag>"
 	f.put(t, "object", nil)
 	for path, successStatus := range map[string]int{"?tagging": http.StatusNoContent, "/object?tagging": http.StatusOK} {
-		f.checkStatus(t, f.newRequest(t, http.MethodPut, path, []byte("<Tagging><TagSet>"+tag+"</TagSet></Tagging>")), successStatus)
+		const valid = "\uFEFF<Tagging><TagSet><Tag><Key>na<!-- comment -->me</Key><Value>val<![CDATA[ue]]></Value></Tag></TagSet></Tagging>"
+		f.checkStatus(t, f.newRequest(t, http.MethodPut, path, []byte(valid)), successStatus)
 		for _, document := range []string{
 			"<Tagging><Tagset>" + tag + "</Tagset></Tagging>", "<Tagging>" + tag + "</Tagging>", "<Tagging/>",
 			"<Tagging><TagSet><tag/></TagSet></Tagging>", "<LegalHold><Status>ON</Status></LegalHold>",

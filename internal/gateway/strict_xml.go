@@ -31,8 +31,11 @@ func parseStrictly[Document any](body []byte) (document Document, err error) {
 }
 
 // countNodes returns the number of elements and of texts other than white space, or -1 after a syntax error.
+// A text lasts until the next tag, also across comments and CDATA sections.
 func countNodes(document []byte) (nodeCount int) {
-	decoder := xml.NewDecoder(bytes.NewReader(document))
+	const byteOrderMark = "\uFEFF"
+	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(document, []byte(byteOrderMark))))
+	isInText := false
 	for {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
@@ -40,9 +43,17 @@ func countNodes(document []byte) (nodeCount int) {
 		} else if err != nil {
 			return -1
 		}
-		text, _ := token.(xml.CharData)
-		if _, isElement := token.(xml.StartElement); isElement || len(bytes.TrimSpace(text)) > 0 {
+		switch token := token.(type) {
+		case xml.StartElement:
 			nodeCount++
+			isInText = false
+		case xml.EndElement:
+			isInText = false
+		case xml.CharData:
+			if !isInText && len(bytes.TrimSpace(token)) > 0 {
+				nodeCount++
+				isInText = true
+			}
 		}
 	}
 }

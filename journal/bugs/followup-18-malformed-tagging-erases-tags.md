@@ -8,3 +8,6 @@ A model that tested the product found it. A document with `Tagset` for `TagSet` 
 object without it, and DeleteObjects skipped a misspelled `Object`. Both give `MalformedXML`.
 
 **Test.** `TestGateway/*/MisspelledElementsAreRefused`.
+
+**Regression (conditions-4).** A model that tested the fix found that the strict parser counted a byte order mark, and each part of a text with CDATA, as
+stray text. It now accepts both in every document.

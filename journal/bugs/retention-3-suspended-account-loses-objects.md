@@ -11,3 +11,6 @@ resumption. So from feature version 5, an account records its suspensions and ca
 **Cost.** One read of the control group for each batch of 128 expiries.
 
 **Test.** `TestSuspensionStopsAPassThatHasBegun`, `TestSuspendedTimeCountsTowardNoRule`, `TestAccountRecordsEveryTimeInWhichItWasNotServed`.
+
+**Regression (conditions-3).** The fix took the bucket's revision for the time of its rules, and another fix made revisions count entries. A model that tested
+both found every earlier suspension to postpone a date. Each date now stores when it was written.

@@ -678,8 +678,10 @@ type LifecycleRule struct {
 	AbortUploadDays     uint32 `protobuf:"varint,13,opt,name=abort_upload_days,json=abortUploadDays,proto3" json:"abort_upload_days,omitempty"`
 	// The control time that corresponds to expiration_unix_seconds, in seconds. The coordinator sets it.
 	ExpirationControlSeconds int64 `protobuf:"varint,14,opt,name=expiration_control_seconds,json=expirationControlSeconds,proto3" json:"expiration_control_seconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The control time since which the bucket has had a rule with that date. The coordinator sets it from feature version 5.
+	DateWrittenAt int64 `protobuf:"varint,15,opt,name=date_written_at,json=dateWrittenAt,proto3" json:"date_written_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LifecycleRule) Reset() {
@@ -806,6 +808,13 @@ func (x *LifecycleRule) GetAbortUploadDays() uint32 {
 func (x *LifecycleRule) GetExpirationControlSeconds() int64 {
 	if x != nil {
 		return x.ExpirationControlSeconds
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetDateWrittenAt() int64 {
+	if x != nil {
+		return x.DateWrittenAt
 	}
 	return 0
 }
@@ -1063,7 +1072,7 @@ const file_metadatapb_bucket_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"E\n" +
 	"\tLifecycle\x128\n" +
-	"\x05rules\x18\x01 \x03(\v2\".nimbara.metadata.v1.LifecycleRuleR\x05rules\"\xae\x05\n" +
+	"\x05rules\x18\x01 \x03(\v2\".nimbara.metadata.v1.LifecycleRuleR\x05rules\"\xd6\x05\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vis_disabled\x18\x02 \x01(\bR\n" +
@@ -1080,7 +1089,8 @@ const file_metadatapb_bucket_proto_rawDesc = "" +
 	"\x0fnoncurrent_days\x18\v \x01(\rR\x0enoncurrentDays\x122\n" +
 	"\x15kept_noncurrent_count\x18\f \x01(\rR\x13keptNoncurrentCount\x12*\n" +
 	"\x11abort_upload_days\x18\r \x01(\rR\x0fabortUploadDays\x12<\n" +
-	"\x1aexpiration_control_seconds\x18\x0e \x01(\x03R\x18expirationControlSecondsB\x14\n" +
+	"\x1aexpiration_control_seconds\x18\x0e \x01(\x03R\x18expirationControlSeconds\x12&\n" +
+	"\x0fdate_written_at\x18\x0f \x01(\x03R\rdateWrittenAtB\x14\n" +
 	"\x12_size_greater_thanB\x11\n" +
 	"\x0f_size_less_thanB\x19\n" +
 	"\x17_removes_delete_markers\";\n" +

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/lifecycle"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -40,7 +42,12 @@ func (service *bucketService) prepareChanges(
 	if len(changes) > maxChangeCount {
 		return newArgumentError("request has %d changes, expected at most %d", len(changes), maxChangeCount)
 	}
-	clockOffset := service.replica.state.GetTrustedClockOffset(service.replica.group.GetTime())
+	now := service.replica.group.GetTime()
+	clockOffset := service.replica.state.GetTrustedClockOffset(now)
+	var writtenAt clustertime.Time
+	if service.replica.group.GetFeatureVersion() >= feature.Version5 {
+		writtenAt = now
+	}
 	for _, change := range changes {
 		if err := validateBucketChange(change); err != nil {
 			return err
@@ -56,7 +63,8 @@ func (service *bucketService) prepareChanges(
 				return err
 			}
 		}
-		lifecycle.SetControlDates(change.GetLifecycle().GetRules(), bucket.GetProperties().GetLifecycle().GetRules(), clockOffset)
+		previousRules := bucket.GetProperties().GetLifecycle().GetRules()
+		lifecycle.SetControlDates(change.GetLifecycle().GetRules(), previousRules, clockOffset, writtenAt)
 	}
 	return nil
 }

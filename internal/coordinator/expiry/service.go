@@ -218,8 +218,6 @@ func (service *Service) newPolicy(bucket *controlpb.Bucket) lifecycle.Policy {
 		WallTime:    controlGroup.GetConfirmedWallTime(),
 		ControlTime: controlGroup.GetTime(),
 		Suspensions: service.Control.GetAccount(ids.AccountID(bucket.AccountId)).GetSuspensions(),
-		// A revision is the control time of its change.
-		ConfiguredAt: clustertime.Time(bucket.GetConfiguration().GetRevision()),
 	}
 }
 

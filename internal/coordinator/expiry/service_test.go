@@ -41,7 +41,7 @@ func newFixture(t *testing.T, rule *metadatapb.LifecycleRule) *fixture {
 	})
 	now := replicationtest.StartTime
 	f := &fixture{Groups: groups, t: t, completed: make([]progress, 1), account: &controlpb.Account{}, bucket: &controlpb.Bucket{
-		Id: 1, Configuration: &metadatapb.BucketConfiguration{Revision: uint64(now)},
+		Id: 1, Configuration: &metadatapb.BucketConfiguration{Revision: 1 << 63},
 		Properties: &metadatapb.BucketProperties{Lifecycle: &metadatapb.Lifecycle{Rules: []*metadatapb.LifecycleRule{rule}}},
 	}}
 	f.service = &Service{
@@ -94,6 +94,7 @@ func (f *fixture) requireAfterPasses(expected error) {
 func newDateRule(delay time.Duration) *metadatapb.LifecycleRule {
 	return &metadatapb.LifecycleRule{
 		ExpirationUnixSeconds: time.Now().Unix(), ExpirationControlSeconds: replicationtest.StartTime.Add(delay).ToUTC().Unix(),
+		DateWrittenAt: int64(replicationtest.StartTime),
 	}
 }
 

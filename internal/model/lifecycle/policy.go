@@ -21,9 +21,8 @@ type Policy struct {
 	WallTime    time.Time
 	ControlTime clustertime.Time
 	// Suspensions are those of the bucket's account. Its owner can then change nothing, so they count toward no age,
-	// and those after ConfiguredAt postpone the rules' dates.
-	Suspensions  []*controlpb.Suspension
-	ConfiguredAt clustertime.Time
+	// and postpone each date that was written before them.
+	Suspensions []*controlpb.Suspension
 }
 
 // getUnsuspendedTime returns the part of the last elapsed time in which the account was not suspended.
@@ -58,7 +57,8 @@ func (policy Policy) hasPassedDate(rule *metadatapb.LifecycleRule) bool {
 	if rule.GetExpirationUnixSeconds() == 0 || policy.WallTime.Unix() < rule.GetExpirationUnixSeconds() {
 		return false
 	}
-	controlTime := policy.ConfiguredAt.Add(policy.getUnsuspendedTime(policy.ControlTime.Sub(policy.ConfiguredAt)))
+	writtenAt := clustertime.Time(rule.GetDateWrittenAt())
+	controlTime := writtenAt.Add(policy.getUnsuspendedTime(policy.ControlTime.Sub(writtenAt)))
 	return controlTime.Milliseconds()/1000 >= rule.GetExpirationControlSeconds()
 }
 
