@@ -37,7 +37,8 @@ func BenchmarkHealthCheckOfLargestObject(b *testing.B) {
 		nodes[index].Alias = ids.NodeAlias(index + 1)
 	}
 	streamID, transaction := make([]byte, idSize), state.GetGroup(0).Begin()
-	apply := &applier{StateMachine: &StateMachine{nodes: new(fleet.Table).WithChanges(1, nodes)}, store: transaction}
+	apply := &applier{StateMachine: NewStateMachine(StateMachineConfig{}), store: transaction}
+	apply.nodes = new(fleet.Table).WithChanges(1, nodes)
 	for offset := uint64(0); offset < objectlimit.MaxObjectSize; offset += ids.MaxSegmentSize {
 		segment := &record.Segment{
 			ID:            ids.NewSegmentID(0, clustertime.Time(offset)),
