@@ -5,8 +5,8 @@ A model that tested the product found it, with 400 clients that deleted 1,000 ke
 **Cause.** A quorum acknowledges entries before it applies them, and followers apply on half of the processors. Nothing slowed the leaders, and a new leader serves only after
 it has applied its backlog.
 
-**Fix.** Mutations of several rows share one budget per coordinator, divided between accounts. It halves every 100 ms while a local apply is older than 250 ms, or most
-peers report one older than 1 s, and otherwise grows by a sixteenth. At least one such mutation runs. Single writes do not wait for it.
+**Fix.** Deletions of several keys share one budget per coordinator, divided between accounts. It halves every 100 ms while a local apply is older than 250 ms, or most
+peers report one older than 1 s, and otherwise grows by a sixteenth. At least one of them runs. Other writes do not wait for it.
 
 One run each, on a loaded machine:
 

@@ -16,7 +16,7 @@ const (
 	applyBudgetRows = 1 << 14
 	// rowsPerMutation is the cost of a mutation without those rows.
 	rowsPerMutation = 4
-	// maxBulkRows bounds the bulk mutations of all shards that a coordinator leads, while apply keeps up.
+	// maxBulkRows bounds the deletions of several keys in all shards that a coordinator leads, while apply keeps up.
 	maxBulkRows = 4 * applyBudgetRows
 	// Each bulkAdjustmentInterval halves that bound, or raises it by a sixteenth and bulkRowIncrement.
 	bulkAdjustmentInterval = 100 * time.Millisecond
@@ -65,11 +65,14 @@ func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mut
 	if rowCount <= 1 {
 		return metadata.Propose(ctx, scope.group, command)
 	}
-	bulkGrant, err := scope.bulkBudget.Acquire(accountContext, rows)
-	if err != nil {
-		return nil, err
+	// The uploads of its parts limit the rate of a completion, whose precheck of health could expire in this wait.
+	if mutation.GetCompleteUpload() == nil {
+		bulkGrant, err := scope.bulkBudget.Acquire(accountContext, rows)
+		if err != nil {
+			return nil, err
+		}
+		defer bulkGrant.Release()
 	}
-	defer bulkGrant.Release()
 	// The shard applies the entry even if its caller leaves, so the budgets stay held.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bulkProposalTimeout)
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -99,8 +100,10 @@ func TestBulkMutationsSlowDownWhileApplyIsBehind(t *testing.T) {
 		}
 		expectProposals(1)
 		startDeletion(1)
-		expectProposals(2)
+		completion := &shardpb.Mutation_CompleteUpload{CompleteUpload: &shardpb.CompleteUpload{Parts: make([]*metadatapb.CompletedPart, 8)}}
+		tasks.Go(func() { _, _ = proposeUntilUnsealed(ctx, target, &shardpb.Mutation{Operation: completion}) })
+		expectProposals(3)
 		isBehind.Store(false)
-		expectProposals(requestCount + 1)
+		expectProposals(requestCount + 2)
 	})
 }
