@@ -29,7 +29,7 @@ type LaterState struct {
 // ApplyLaterRevocations withdraws in state and store what laterStates, which has the newest first, has withdrawn at now.
 // It only removes access, and returns a description of each change. It is deterministic.
 func (state *State) ApplyLaterRevocations(store kv.Transaction, laterStates []LaterState, now clustertime.Time) (changes []string) {
-	for index, later := range laterStates {
+	for _, later := range laterStates {
 		changes = slices.Concat(changes, state.applyLaterKeys(store, later, now), state.applyLaterCertificates(store, later))
 		for _, token := range state.joinTokens.listAll() {
 			if later.HasSameLog && later.GetJoinToken(token.Digest) == nil {
@@ -37,11 +37,8 @@ func (state *State) ApplyLaterRevocations(store kv.Transaction, laterStates []La
 				changes = append(changes, fmt.Sprintf("join token %s is revoked", token.Digest))
 			}
 		}
-		if index == 0 { // A suspension can end, so only the newest state counts.
-			changes = append(changes, state.applyLaterSuspensions(store, later)...)
-		}
 	}
-	return changes
+	return append(changes, state.applyLaterSuspensions(store, laterStates)...)
 }
 
 func (state *State) applyLaterKeys(store kv.Transaction, later LaterState, now clustertime.Time) (changes []string) {
@@ -79,9 +76,12 @@ func (state *State) applyLaterCertificates(store kv.Transaction, later LaterStat
 	return changes
 }
 
-func (state *State) applyLaterSuspensions(store kv.Transaction, later LaterState) (changes []string) {
+// applyLaterSuspensions follows the newest state that has the account, because a suspension can end.
+func (state *State) applyLaterSuspensions(store kv.Transaction, laterStates []LaterState) (changes []string) {
 	for _, account := range state.accounts.listAll() {
-		if !account.Suspended && later.GetAccount(ids.AccountID(account.Id)).GetSuspended() {
+		id := ids.AccountID(account.Id)
+		index := slices.IndexFunc(laterStates, func(later LaterState) bool { return later.GetAccount(id) != nil })
+		if !account.Suspended && index >= 0 && laterStates[index].GetAccount(id).Suspended {
 			account = proto.CloneOf(account)
 			account.Suspended = true
 			state.accounts.put(store, account)

@@ -84,3 +84,17 @@ func TestOutdatedTicketsAdmitFewNodesAndOnlySuspended(t *testing.T) {
 	f.expectFacts(joinByOutdatedTicket(4, nil), fleet.Suspended)
 	joinByOutdatedTicket(5, rpcerror.ErrPermissionDenied)
 }
+
+func TestNewestLaterStateWithAnAccountDecidesItsSuspension(t *testing.T) {
+	suspending, resuming := newFixture(t, 0), newFixture(t, 0)
+	accountID := ids.AccountID(suspending.expectResult(nil, &pb.CreateAccount{Name: "account"}))
+	resuming.expectResult(nil, &pb.CreateAccount{Name: "account"})
+	suspending.expectResult(nil, &pb.UpdateAccount{Name: "account", Suspended: new(true)})
+	for newest, expected := range map[*State]bool{newFixture(t, 0).state: true, resuming.state: false} {
+		laterStates := []LaterState{{State: newest}, {State: suspending.state, HasSameLog: true}}
+		restored := resuming.restoreStore(resuming.group.CloneStore(), Restoration{LaterStates: laterStates})
+		if actual := restored.GetAccount(accountID).Suspended; actual != expected {
+			t.Errorf("Suspended is %t after a newest state with the account %v, expected %t", actual, newest.GetAccount(accountID), expected)
+		}
+	}
+}

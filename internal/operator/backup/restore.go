@@ -113,7 +113,7 @@ func (restorer *Restorer) Close() error { return restorer.source.close() }
 // ListWarnings describes the damage of the backup that the restore has avoided.
 func (restorer *Restorer) ListWarnings() []string { return restorer.source.warnings }
 
-// ListLaterRevocations describes the access that the restore withdraws because a later restore point lacks it.
+// ListLaterRevocations describes the access that the restore withdraws because a later state in the archive lacks it.
 func (restorer *Restorer) ListLaterRevocations() []string { return restorer.laterRevocations }
 
 func planRestore(backup *source, authority *clustersetup.Authority, options RestoreOptions) (*Restorer, error) {

@@ -24,8 +24,9 @@ type storedCheckpoint struct {
 	segmentOffset, filePosition int64
 }
 
-// scanCheckpoints passes the checkpoints of stored from filePosition on to visit, while that returns true.
-func scanCheckpoints(stored storedFile, filePosition int64, visit func(storedCheckpoint) bool) error {
+// scanCheckpoints passes the intact checkpoints of stored from filePosition on to visit, while that returns true. If it
+// reaches the end after skipping damage, it returns errDamagedFrame.
+func scanCheckpoints(stored storedFile, filePosition int64, visit func(storedCheckpoint) bool) (damage error) {
 	file, err := os.Open(stored.path)
 	if err != nil {
 		return err
@@ -34,24 +35,57 @@ func scanCheckpoints(stored storedFile, filePosition int64, visit func(storedChe
 	if stored.size < firstCheckpointPosition {
 		return fmt.Errorf("%s: %w", stored.path, errDamagedFrame)
 	}
-	// A running backup may have added checkpoints since, whose changes the inventory lacks.
-	frames := frameReader{source: bufio.NewReader(io.NewSectionReader(file, filePosition, stored.size-filePosition)), offset: stored.offset + filePosition}
-	for {
+	frames := frameReader{source: bufio.NewReader(nil)}
+	seek := func(position int64) {
+		// A running backup may have added checkpoints after stored.size, whose changes the inventory lacks.
+		frames.source.Reset(io.NewSectionReader(file, position, stored.size-position))
+		frames.offset = stored.offset + position
+	}
+	for seek(filePosition); ; {
 		checkpoint := storedCheckpoint{segmentOffset: stored.offset, filePosition: frames.offset - stored.offset}
 		payload, err := frames.readFrame()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
 		if err == nil {
 			checkpoint.Checkpoint, err = parseCheckpoint(payload)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, io.EOF):
+			return damage
+		case errors.Is(err, errDamagedFrame):
+			damage = fmt.Errorf("%s at byte %d: %w", stored.path, checkpoint.filePosition, err)
+			position, err := findNextFrame(stored, checkpoint.filePosition+1)
+			if err != nil {
+				return err
+			}
+			seek(position)
+		case err != nil:
 			return fmt.Errorf("%s: %w", stored.path, err)
-		}
-		if !visit(checkpoint) {
+		case !visit(checkpoint):
 			return nil
 		}
 	}
+}
+
+// findNextFrame returns the position of the first intact frame of stored from filePosition on, or else its size.
+// A checksum includes the position, so no other bytes pass for a frame.
+func findNextFrame(stored storedFile, filePosition int64) (int64, error) {
+	content := make([]byte, stored.size-filePosition)
+	if err := readFileAt(stored.path, content, filePosition); err != nil {
+		return 0, err
+	}
+	for index := range len(content) - frameHeaderSize {
+		size := int(binary.BigEndian.Uint32(content[index:]))
+		if end := index + frameHeaderSize + size; size <= checkpointSearchSize && end <= len(content) &&
+			isFrame(content[index:end], stored.offset+filePosition+int64(index)) {
+			return filePosition + int64(index), nil
+		}
+	}
+	return stored.size, nil
+}
+
+// isFrame reports whether content is exactly one intact frame that was written at offset.
+func isFrame(content []byte, offset int64) bool {
+	payload := content[frameHeaderSize:]
+	return int(binary.BigEndian.Uint32(content)) == len(payload) && binary.BigEndian.Uint32(content[4:]) == computeChecksum(offset, payload)
 }
 
 func ignoreDamage(err error) error {
@@ -116,11 +150,8 @@ func readFinalCheckpoint(stored storedFile) (storedCheckpoint, error) {
 		return storedCheckpoint{}, err
 	}
 	for index := len(tail) - frameHeaderSize; index >= 0; index-- {
-		filePosition := tailPosition + int64(index)
-		payload := tail[index+frameHeaderSize:]
-		if int(binary.BigEndian.Uint32(tail[index:])) == len(payload) &&
-			binary.BigEndian.Uint32(tail[index+4:]) == computeChecksum(stored.offset+filePosition, payload) {
-			checkpoint, err := parseCheckpoint(payload)
+		if filePosition := tailPosition + int64(index); isFrame(tail[index:], stored.offset+filePosition) {
+			checkpoint, err := parseCheckpoint(tail[index+frameHeaderSize:])
 			return storedCheckpoint{checkpoint, stored.offset, filePosition}, ignoreDamage(err)
 		}
 	}

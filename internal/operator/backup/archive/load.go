@@ -45,8 +45,8 @@ type Point struct {
 	search  *loader
 	dumps   []storedFile
 	overlay *Overlay
-	// laterPoints has the points that follow, whole or not.
-	laterPoints []listedPoint
+	// laterControlStates is in ascending order, and may need damaged files.
+	laterControlStates []listedPoint
 }
 
 // loader records in files what it finds damaged, and searches again.
@@ -85,7 +85,10 @@ func Load(ctx context.Context, directory string, options LoadOptions) (*Point, e
 			return nil, err
 		}
 		point.Warnings = removeDuplicates(slices.Concat(search.warnings, point.Warnings, files.describeSkippedPoints(list, index, options.Until)))
-		point.laterPoints = list.points[index+1:]
+		point.laterControlStates = slices.DeleteFunc(list.controlStates, func(state listedPoint) bool {
+			return compareControlStates(state, point.listed) <= 0
+		})
+		slices.SortFunc(point.laterControlStates, compareControlStates)
 		return point, nil
 	}
 }
@@ -229,8 +232,10 @@ func (point *Point) WriteDump(destination io.Writer, group ids.GroupID) error {
 		}
 		state := base.Header.State
 		state.Index = checkpoint.Indexes[group]
-		state.Time = checkpoint.ControlTime + checkpoint.TimeOffsets[group]
-		state.FeatureVersion = checkpoint.FeatureVersion
+		if checkpoint.IsRestorePoint {
+			state.Time = checkpoint.ControlTime + checkpoint.TimeOffsets[group]
+			state.FeatureVersion = checkpoint.FeatureVersion
+		}
 		if group == ids.ControlGroup {
 			assignments := state.Membership.GetAssignments() // A restore uses only their number.
 			state.Membership = proto.CloneOf(cmp.Or(checkpoint.Membership, &replicationpb.Membership{}))
@@ -244,10 +249,10 @@ func (point *Point) WriteDump(destination io.Writer, group ids.GroupID) error {
 func (point *Point) Close() error { return point.overlay.Close() }
 
 // VisitLaterControlStates calls visit with the last whole state of the control group in each of its logs that has a
-// later restore point. Such a Point has only that group, and is valid during the call.
+// later checkpoint, the newest first. Such a Point has only that group, and is valid during the call.
 func (point *Point) VisitLaterControlStates(ctx context.Context, visit func(later *Point, hasSameLog bool) error) error {
 	var visited []listedPoint
-	for _, listed := range slices.Backward(point.laterPoints) {
+	for _, listed := range slices.Backward(point.laterControlStates) {
 		if slices.ContainsFunc(visited, listed.hasSameControlLog) {
 			continue
 		}

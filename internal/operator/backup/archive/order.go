@@ -117,10 +117,10 @@ func readIncarnation(dump storedFile, clusterID uint64) (incarnation *uint64) {
 	return incarnation
 }
 
-// listedPoint is a restore point without its checkpoint, of which a week has a gigabyte.
+// listedPoint summarizes a checkpoint, of which a week has a gigabyte.
 type listedPoint struct {
 	pointOrder
-	clusterID, controlEpoch uint64
+	clusterID, controlEpoch, controlIndex uint64
 	// file and filePosition locate the checkpoint.
 	file         *storedFile
 	filePosition int64
@@ -130,6 +130,12 @@ type listedPoint struct {
 // hasSameControlLog reports whether no restore or override of the control group separates the points.
 func (point listedPoint) hasSameControlLog(other listedPoint) bool {
 	return point.clusterID == other.clusterID && point.controlEpoch == other.controlEpoch
+}
+
+// compareControlStates also orders the checkpoints that are no restore points, whose other groups may lack positions.
+func compareControlStates(left, right listedPoint) int {
+	return cmp.Or(cmp.Compare(left.incarnation, right.incarnation), cmp.Compare(left.controlEpoch, right.controlEpoch),
+		cmp.Compare(left.controlIndex, right.controlIndex))
 }
 
 func (point listedPoint) readCheckpoint() (checkpoint storedCheckpoint, err error) {
@@ -146,8 +152,10 @@ func (point listedPoint) readCheckpoint() (checkpoint storedCheckpoint, err erro
 // pointList describes all checkpoints of an archive.
 type pointList struct {
 	// points is in ascending order.
-	points       []listedPoint
-	damagedFiles []damagedFile
+	points []listedPoint
+	// controlStates has every checkpoint with a chain of the control group, which needs no cut to be consistent.
+	controlStates []listedPoint
+	damagedFiles  []damagedFile
 	// checkpointEnds has the end of the last checkpoint of each segment, keyed by the offset of that.
 	checkpointEnds map[int64]int64
 }
@@ -162,12 +170,16 @@ func (files *inventory) listPoints() (pointList, error) {
 	for _, file := range files.points {
 		err := scanCheckpoints(file, firstCheckpointPosition, func(checkpoint storedCheckpoint) bool {
 			list.checkpointEnds[file.offset] = checkpoint.ChangesEnd
+			point := listedPoint{
+				pointOrder: files.getOrder(checkpoint.Checkpoint), clusterID: checkpoint.ClusterId,
+				controlEpoch: checkpoint.RecoveryEpochs[ids.ControlGroup], controlIndex: checkpoint.Indexes[ids.ControlGroup],
+				file: &file, filePosition: checkpoint.filePosition, hasFiles: checkpoint.IsRestorePoint && files.hasFiles(checkpoint),
+			}
 			if checkpoint.IsRestorePoint {
-				list.points = append(list.points, listedPoint{
-					pointOrder: files.getOrder(checkpoint.Checkpoint),
-					clusterID:  checkpoint.ClusterId, controlEpoch: checkpoint.RecoveryEpochs[ids.ControlGroup],
-					file: &file, filePosition: checkpoint.filePosition, hasFiles: files.hasFiles(checkpoint),
-				})
+				list.points = append(list.points, point)
+			}
+			if checkpoint.ChainStarts[ids.ControlGroup] != 0 {
+				list.controlStates = append(list.controlStates, point)
 			}
 			return true
 		})

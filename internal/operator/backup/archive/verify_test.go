@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/backuppb"
 )
 
 func TestTruncatedDumpIsNeitherListedNorContinued(t *testing.T) {
@@ -72,4 +75,45 @@ func (model *modelBackup) getSize() int64 {
 	listing, err := List(model.directory)
 	testcheck.RequireNoError(model.t, err)
 	return listing.SizeBytes
+}
+
+func TestDamagedCheckpointHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for _, position := range []int64{0, 3, 5, 20} { // The size, the checksum and the payload.
+		model := newModelBackup(t)
+		model.addWrittenPoint(0)
+		lastTime := model.addWrittenPoint(0)
+		path := model.listPaths(pointsSuffix)[0]
+		content, err := os.ReadFile(path)
+		testcheck.RequireNoError(t, err)
+		content[firstCheckpointPosition+position] ^= 1
+		testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		model.requirePoint(time.Time{}, lastTime)
+		model.reopen()
+		model.requirePoint(time.Time{}, lastTime)
+	}
+}
+
+func TestControlStateAfterTheLastRestorePointIsVisited(t *testing.T) {
+	t.Parallel()
+	model := newModelBackup(t)
+	end, err := ReadEnd(model.directory)
+	testcheck.RequireNoError(t, err)
+	model.writeRow(ids.ControlGroup, "key", "revoked")
+	// Group 1 has no leader, and its chain has ended.
+	checkpoint := &backuppb.Checkpoint{
+		ChainStarts: []int64{model.chainStarts[0], 0, model.chainStarts[2]}, Indexes: []uint64{model.indexes[0], 0, model.indexes[2]},
+		RecoveryEpochs: end.Checkpoint.RecoveryEpochs, Incarnation: end.Checkpoint.Incarnation,
+	}
+	testcheck.RequireNoError(t, model.writer.AppendChanges(ids.ControlGroup, model.unfetchedRows[ids.ControlGroup]))
+	testcheck.RequireNoError(t, model.writer.AppendCheckpoint(checkpoint, Limits{}))
+
+	point, err := Load(t.Context(), model.directory, LoadOptions{TemporaryDirectory: t.TempDir()})
+	testcheck.RequireNoError(t, err)
+	defer point.Close()
+	var dump bytes.Buffer
+	err = point.VisitLaterControlStates(t.Context(), func(later *Point, _ bool) error { return later.WriteDump(&dump, ids.ControlGroup) })
+	if err != nil || !bytes.Contains(dump.Bytes(), []byte("revoked")) {
+		t.Errorf("the later control state is %q (%v), expected the row after the restore point", dump.Bytes(), err)
+	}
 }

@@ -115,7 +115,7 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 	defer restorer.Close()
 	options.printRestorePoint(command, restorer)
 	for _, revocation := range restorer.ListLaterRevocations() {
-		command.Printf("As in the later restore points, %s.\n", revocation)
+		command.Printf("As later in the backup, %s.\n", revocation)
 	}
 	printZoneWarning(command, authority)
 	for _, warning := range []string{restorer.GetExpiryWarning(), restorer.GetGenerationWarning()} {
