@@ -159,6 +159,20 @@ func (limiter *Limiter) GetShare() float64 {
 // Release ends a transfer that says nothing about the link. It is idempotent.
 func (permit *Permit) Release() { permit.Complete(0, 0) }
 
+// ReleaseIfLinkIsIdle takes the rate of all transfers together. If that is below the rate of one transfer that has
+// ended since the grant of permit, the peers are slow and not the link. Such transfers must not block the others.
+func (permit *Permit) ReleaseIfLinkIsIdle(totalBytesPerSecond float64) {
+	if permit == nil || totalBytesPerSecond >= TargetBytesPerSecond {
+		return
+	}
+	permit.limiter.mutex.Lock()
+	isPeerSlow := permit.isActive && permit.limiter.lastFastAt.After(permit.grantedAt)
+	permit.limiter.mutex.Unlock()
+	if isPeerSlow {
+		permit.Release()
+	}
+}
+
 // Complete ends a transfer of byteCount bytes that occupied the link for duration. It has no effect
 // after Release.
 func (permit *Permit) Complete(byteCount int, duration time.Duration) {

@@ -62,6 +62,26 @@ func TestSlowPeersDoNotLowerTheLimit(t *testing.T) {
 	})
 }
 
+func TestSlowPeersOnAnIdleLinkReleaseTheirPermits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var limiter Limiter
+		permits := acquireAll(t, &limiter, false, initialLimit)
+		countActiveAfter := func(totalBytesPerSecond float64) int {
+			for _, permit := range permits {
+				permit.ReleaseIfLinkIsIdle(totalBytesPerSecond)
+			}
+			return limiter.activeCount
+		}
+		countWithoutProof := countActiveAfter(1000)
+		time.Sleep(time.Second)
+		permits[0].Complete(2*TargetBytesPerSecond, time.Second)
+		actual := [3]int{countWithoutProof, countActiveAfter(TargetBytesPerSecond), countActiveAfter(1000)}
+		if expected := [3]int{initialLimit, initialLimit - 1, 0}; actual != expected {
+			t.Errorf("the numbers of active permits are %v, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestClientsConvergeToEqualShares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var limiter Limiter

@@ -167,8 +167,13 @@ func (connection *clientConnection) dial(ctx context.Context, sessions tls.Clien
 	defer connection.cancelDial()
 	socket, stream, err := connection.pool.dialer.dial(ctx, connection.node, sessions)
 	if err != nil {
-		if ctx.Err() == nil {
+		lacksDescriptor := errors.Is(err, ErrConnectionLimit)
+		if ctx.Err() == nil && !lacksDescriptor {
 			connection.pool.recordDialFailure(connection.node, err)
+		}
+		if lacksDescriptor {
+			connection.pool.remove(connection)
+			connection.pool.recordDescriptorShortage()
 		}
 		connection.close(err)
 		return

@@ -74,10 +74,9 @@ func classifyDialError(err error) error {
 	case errors.As(err, &networkError) && networkError.Timeout():
 		return fmt.Errorf("%w: %w", ErrTimeout, err)
 	// ErrLocal voids an audit, so it excludes every error that depends on the node's address.
-	case errors.Is(err, syscall.EMFILE),
-		errors.Is(err, syscall.ENFILE),
-		errors.Is(err, syscall.ENOBUFS),
-		errors.Is(err, syscall.ENOMEM):
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return fmt.Errorf("%w: %w", ErrConnectionLimit, err)
+	case errors.Is(err, syscall.ENOBUFS), errors.Is(err, syscall.ENOMEM):
 		return fmt.Errorf("%w: %w", ErrLocal, err)
 	default:
 		return fmt.Errorf("%w: %w", ErrRefused, err)

@@ -71,6 +71,10 @@ type Pool struct {
 	// callbacks runs the arguments of StartFunc. They belong to the callers, so Close does not wait for them.
 	callbacks *handlerPool
 	watched   watchList
+	// capacityTurn is full while a caller of WaitForCapacity polls.
+	capacityTurn chan struct{}
+	// saturatedUntil is the monotonic time until which IsSaturated is true, or 0.
+	saturatedUntil atomic.Int64
 
 	mutex    sync.RWMutex
 	isClosed bool
@@ -81,6 +85,9 @@ type Pool struct {
 	// retainedNodes is the current list of WarmConnections, and retention is its number.
 	retainedNodes []Node
 	retention     uint64
+	// reducedLimit replaces PoolConfig.MaxConnections until the monotonic time reducedUntil.
+	reducedLimit int
+	reducedUntil time.Duration
 }
 
 // peer is the state of a node that outlives its connections.
@@ -94,6 +101,8 @@ type peer struct {
 	nextProbeAt atomic.Int64
 	// answeredAt is the monotonic time of the last response or handshake, or 0.
 	answeredAt atomic.Int64
+	// pinCount counts the unreleased results of PinNode. It rises only with Pool.mutex held.
+	pinCount atomic.Int32
 
 	dialError       error
 	dialErrorExpiry time.Duration
@@ -124,6 +133,8 @@ func NewPool(config PoolConfig) *Pool {
 		stopped:   make(chan struct{}),
 		peers:     make(map[ids.NodeID]*peer),
 		retention: 1,
+
+		capacityTurn: make(chan struct{}, 1),
 	}
 	pool.callbacks = newHandlerPool(pool.stopped, nil)
 	pool.flushes.goroutines = &pool.goroutines
@@ -350,10 +361,15 @@ func (pool *Pool) acquire(node Node) (*clientConnection, error) {
 	if known.failedAddress == node.Address && now < known.dialErrorExpiry {
 		return nil, known.dialError
 	}
-	if pool.countConnections() >= pool.config.MaxConnections && !pool.evictIdleConnection() {
-		return nil, fmt.Errorf("all %d connections have active calls: %w", pool.config.MaxConnections, ErrLocal)
+	var evicted *clientConnection
+	if count := pool.countConnections(); count >= pool.getConnectionLimit(now) {
+		evicted = pool.unlinkIdleConnection()
+		if evicted == nil {
+			pool.recordSaturation()
+			return nil, fmt.Errorf("all %d connections have active calls: %w", count, ErrConnectionLimit)
+		}
 	}
-	known.lastDial, known.connection = now, pool.startConnection(node, known)
+	known.lastDial, known.connection = now, pool.startConnection(node, known, evicted)
 	return known.connection, nil
 }
 
@@ -381,7 +397,8 @@ func (pool *Pool) ensurePeer(id ids.NodeID) *peer {
 	return known
 }
 
-func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
+// startConnection closes evicted, unless it is nil, before the dial, which may need its descriptor.
+func (pool *Pool) startConnection(node Node, known *peer, evicted *clientConnection) *clientConnection {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &clientConnection{
 		pool:         pool,
@@ -397,7 +414,12 @@ func (pool *Pool) startConnection(node Node, known *peer) *clientConnection {
 	connection.sender.onError = connection.closeAfterIOError
 	connection.sender.onProgress = func() { connection.recordProgress(getMonotonicTime()) }
 	pool.assignList(connection)
-	pool.goroutines.Go(func() { connection.dial(ctx, &known.sessions) })
+	pool.goroutines.Go(func() {
+		if evicted != nil {
+			evicted.close(errReplaced)
+		}
+		connection.dial(ctx, &known.sessions)
+	})
 	return connection
 }
 

@@ -36,18 +36,18 @@ func (pool *Pool) assignList(connection *clientConnection) {
 	connection.element = poolList.PushFront(connection)
 }
 
-// evictIdleConnection evicts a dial last, because a caller of Connect would repeat it. It is
-// called with mutex held.
-func (pool *Pool) evictIdleConnection() bool {
+// unlinkIdleConnection returns a connection that the caller closes, or nil. It takes a dial last, because a
+// caller of Connect would repeat it. It is called with mutex held.
+func (pool *Pool) unlinkIdleConnection() *clientConnection {
 	for _, includesDials := range []bool{false, true} {
 		for _, poolList := range pool.getLists() {
 			if connection := findIdleConnection(poolList, includesDials); connection != nil {
-				pool.evict(connection)
-				return true
+				pool.unlink(connection)
+				return connection
 			}
 		}
 	}
-	return false
+	return nil
 }
 
 // findIdleConnection is the CLOCK algorithm, in which a call only sets a flag. The first
@@ -56,7 +56,7 @@ func findIdleConnection(poolList *list.List, includesDials bool) *clientConnecti
 	for step := range 2 * poolList.Len() {
 		connection := poolList.Back().Value.(*clientConnection)
 		isUnused := !connection.isRecentlyUsed.Swap(false) || step >= poolList.Len()
-		if isUnused && (includesDials || connection.isEstablished.Load()) {
+		if isUnused && connection.peer.pinCount.Load() == 0 && (includesDials || connection.isEstablished.Load()) {
 			if activeCount, _, _ := connection.getActivity(); activeCount == 0 {
 				return connection
 			}

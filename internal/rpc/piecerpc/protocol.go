@@ -50,6 +50,8 @@ var (
 	// ErrLocal means that this process could not send the call: it exceeds a
 	// limit, no descriptor is available, or the pool is closed.
 	ErrLocal = errors.New("call not sent")
+	// ErrConnectionLimit is the ErrLocal of a pool whose connections are all in use, or of a process without a descriptor.
+	ErrConnectionLimit = fmt.Errorf("no connection is available: %w", ErrLocal)
 )
 
 // Status is the outcome of one item. The values are part of the wire format.

@@ -97,6 +97,7 @@ type call struct {
 	startsReadAhead   bool
 	permit            *linkshare.Permit
 	stopWatching      func()
+	pin               piecerpc.Pin
 	handshakeDuration time.Duration
 	endedAt           time.Time
 	err               error

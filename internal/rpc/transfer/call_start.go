@@ -16,7 +16,7 @@ const maxWindowedCallSize = 2 * maxSmallCallSize
 
 // start does not block. The session's goroutine finishes a call that has no goroutine of its own.
 func (call *call) start() {
-	if call.ctx == nil && call.isThrottled() {
+	if call.ctx == nil && (call.isThrottled() || call.session.scheduler.config.Pool.IsSaturated()) {
 		call.createContext()
 	}
 	if call.ctx == nil {
@@ -55,6 +55,7 @@ func (call *call) execute() {
 		err = call.waitForThrottle()
 	}
 	if err == nil {
+		call.pin = call.session.scheduler.config.Pool.PinNode(call.node.ID)
 		err = call.sendRequest(call.handleResponse)
 	}
 	if err != nil {
@@ -93,6 +94,7 @@ func (call *call) deliverResult(err error) {
 	if call.stopWatching != nil {
 		call.stopWatching()
 	}
+	call.pin.Release()
 	call.finish(err)
 	call.session.completions <- &call.rpc
 }
@@ -151,9 +153,8 @@ func (call *call) connectNode() error {
 			// The node is evaluated by this call, so an earlier dial does not stand in for it.
 			pool.ExpireDialFailure(call.node.ID)
 		}
-		call.setPhase(phaseDialing)
-		// The pool may evict a connection that has no call yet. Sending the call then dials again.
-		if err := pool.Connect(call.ctx, call.rpc.Node); err != nil && !errors.Is(err, piecerpc.ErrConnectionLost) {
+		// If the new connection is lost, sending the call dials again.
+		if err := call.dialNode(); err != nil && !errors.Is(err, piecerpc.ErrConnectionLost) {
 			return err
 		}
 		call.setPhase(phaseWaiting)

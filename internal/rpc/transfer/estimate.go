@@ -85,7 +85,7 @@ type rateEstimate struct {
 
 func (estimate *rateEstimate) hasSample() bool { return estimate.secondSum > 0 }
 
-func (estimate *rateEstimate) addSample(byteCount int, duration time.Duration, typical *typicalSpeed, now time.Time) {
+func (estimate *rateEstimate) addSample(byteCount int, duration time.Duration, now time.Time) {
 	weight := math.Pow(rateSampleDecay, max(float64(byteCount)/(1<<20), duration.Seconds()))
 	weight *= getRemainingWeight(now.Sub(estimate.sampledAt), rateHalfLife)
 	weight = min(weight, maxRateHistory.Seconds()/estimate.secondSum)
@@ -94,6 +94,11 @@ func (estimate *rateEstimate) addSample(byteCount int, duration time.Duration, t
 	estimate.peakRate = max(estimate.peakRate, estimate.byteSum/estimate.secondSum)
 	estimate.sampleCount++
 	estimate.sampledAt = now
+}
+
+// contributeToTypical follows only served calls. With the canceled ones of many trickling nodes, the links without a
+// sample would look as slow as those, and never be tried.
+func (estimate *rateEstimate) contributeToTypical(typical *typicalSpeed, now time.Time) {
 	if now.Sub(estimate.contributedAt) >= typicalSampleInterval {
 		estimate.contributedAt = now
 		typical.bytesPerSecond.addSample(estimate.byteSum / estimate.secondSum)

@@ -26,6 +26,25 @@ func TestTricklingHoldersBeyondTheDuplicateBudgetAreReplaced(t *testing.T) {
 	})
 }
 
+func TestMajorityOfTricklingNodesIsReplaced(t *testing.T) {
+	const slowCount = 48
+	runWithFleet(t, ids.TotalPieces, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(segmentSize)
+		for index, link := range cluster.links {
+			if index%5 < 3 {
+				link.setRate(trickleBytesPerSecond / 4)
+			}
+		}
+		scheduler := cluster.newScheduler(nil)
+		duration := timeReads(t, scheduler, foreground, stored.newReads(cluster.holders, ids.RequiredPieces)...)
+		checkAtMost(t, "the virtual time of a read with 48 trickling holders", duration, 15*time.Second)
+		writes := newSegment(t, 1, segmentSize).newWrites(cluster.holders)
+		if stragglerCount := runWrites(t, cluster.newScheduler(nil), writes); stragglerCount < slowCount/2 {
+			t.Errorf("%d writes were stragglers, expected most of the %d slow ones", stragglerCount, slowCount)
+		}
+	})
+}
+
 func TestHoldersThatAreAlwaysBusyAreReplaced(t *testing.T) {
 	busyProfile := fastProfile
 	busyProfile.sendLimit = 1

@@ -92,7 +92,8 @@ func (link *link) recordSuccess(call *call) {
 		// This bounds the error from a round trip that is estimated too high.
 		duration = max(duration, now.Sub(sentAt)/32)
 	}
-	link.rate.addSample(call.servedSize, duration, link.typical, now)
+	link.rate.addSample(call.servedSize, duration, now)
+	link.rate.contributeToTypical(link.typical, now)
 	link.rate.raisePeak(call.servedSize, now.Sub(sentAt))
 	if call.direction == directionRead {
 		link.responses.addResponse(call)
@@ -117,7 +118,7 @@ func (link *link) recordCancellation(call *call) {
 	case link.lanes[laneBulk].active[0] == call:
 		elapsed := now.Sub(link.getServiceStart(sentAt))
 		if elapsed > getTransferTime(call.size, link.rate.getRate(link.typical, now)) {
-			link.rate.addSample(call.size/2, elapsed, link.typical, now)
+			link.rate.addSample(call.size/2, elapsed, now)
 		}
 	}
 }

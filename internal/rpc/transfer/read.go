@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -299,7 +300,13 @@ func (read *Read) addFailure(request *request, data []byte, retriesBusy, retries
 		if read.Stripes.Count == 1 && len(data) == read.rangeSize {
 			failure.Data = bytes.Clone(data)
 		}
-	case OutcomeOK, OutcomeRejected, OutcomeLocal:
+	case OutcomeLocal:
+		// The next call waits for a connection, because the pool is now saturated.
+		if retriesBusy && errors.Is(request.err, piecerpc.ErrConnectionLimit) {
+			state.isTaken = false
+			return
+		}
+	case OutcomeOK, OutcomeRejected:
 	}
 	read.Failures = append(read.Failures, failure)
 }

@@ -53,6 +53,8 @@ const (
 	trickleLatencyFactor = 8
 	minTrickleAge        = time.Second
 	minSmallTrickleAge   = 50 * time.Millisecond
+	// outliersPerServedCall lets a read with all but one of its ranges replace every other holder.
+	outliersPerServedCall = 2
 
 	// A write that makes progress straggles only if it needs minStragglerRemainder more than
 	// stragglerLatencyFactor times the mean latency. Slow nodes would otherwise lose their share of the pieces.
@@ -86,6 +88,8 @@ type latencySummary struct {
 	servedCount  int
 	latencySum   time.Duration
 	nodeDelaySum time.Duration
+	// outlierCount counts the calls that tryReplaceOutlier has approved.
+	outlierCount int
 }
 
 func (summary *latencySummary) addCall(ended *call) {
@@ -262,6 +266,9 @@ func (session *Session) replaceSlowRead(call *call, forecast callForecast, plan 
 			isReplaced = false
 			continue
 		}
+		if !call.isThrottled() {
+			promoteFasterSuspect(candidates)
+		}
 		// The first request decides for the whole call, which bounds the cost of a review.
 		if !isApproved && !session.approveSubstitute(call, remaining, candidates[0], plan.now) {
 			return
@@ -274,6 +281,15 @@ func (session *Session) replaceSlowRead(call *call, forecast callForecast, plan 
 	call.isReplaced = isReplaced
 	if isReplaced && phase != phaseSent {
 		call.abort(context.Canceled)
+	}
+}
+
+// promoteFasterSuspect moves the best candidate of tierFailing to the front of the ranked candidates, if the first
+// needs far longer even than finding it silent takes. One late answer would otherwise leave a read to trickling holders.
+func promoteFasterSuspect(candidates []candidate) {
+	index := slices.IndexFunc(candidates, func(other candidate) bool { return other.getTier() == tierFailing })
+	if index > 0 && minHedgeSpeedup*(candidates[index].getCompletion()+uncomparedStallTimeout) < candidates[0].getCompletion() {
+		candidates[0], candidates[index] = candidates[index], candidates[0]
 	}
 }
 
@@ -290,7 +306,7 @@ func (session *Session) approveSubstitute(call *call, remaining time.Duration, b
 		return best.getCompletion()+minMoveGain < remaining*4/5
 	case best.getCompletion()*minHedgeSpeedup > remaining && !call.delaysCustomer():
 		return false
-	case phase == phaseDialing, session.isTrickling(call, call.getAge(now)):
+	case phase == phaseDialing, session.isTrickling(call, call.getAge(now)), session.tryReplaceOutlier(call, now):
 		return true
 	default:
 		hasBandwidth := !call.isThrottled() || session.isDownlinkIdle
@@ -316,14 +332,30 @@ func (session *Session) isTrickling(call *call, age time.Duration) bool {
 	return isComparable && age >= max(trickleLatencyFactor*meanLatency, minAge)
 }
 
+// tryReplaceOutlier is isTrickling for a session in which most calls are pending, perhaps because every node is slow.
+// Each served call permits outliersPerServedCall substitutes, so those continue only as fast as nodes serve them.
+func (session *Session) tryReplaceOutlier(call *call, now time.Time) bool {
+	summary := &session.latencies[call.direction]
+	meanLatency, isComparable := summary.getMeanLatency()
+	if isComparable || summary.outlierCount >= outliersPerServedCall*summary.servedCount || call.isThrottled() ||
+		call.getAge(now) < max(trickleLatencyFactor*meanLatency, minTrickleAge) {
+		return false
+	}
+	summary.outlierCount++
+	return true
+}
+
 // approveStraggler reports whether the pieces of call may also be sent to other nodes, and charges the budgets for that.
 func (session *Session) approveStraggler(call *call, remaining time.Duration, now time.Time) bool {
 	if call.isStalled.Load() {
 		return session.approveStallDuplicate(call, now)
 	}
 	meanLatency, isComparable := session.latencies[directionWrite].getMeanLatency()
-	if !isComparable || remaining < minStragglerRemainder+stragglerLatencyFactor*meanLatency {
+	if remaining < minStragglerRemainder+stragglerLatencyFactor*meanLatency {
 		return false
+	}
+	if !isComparable {
+		return session.tryReplaceOutlier(call, now)
 	}
 	phase, _ := call.getPhase()
 	return phase != phaseSent ||

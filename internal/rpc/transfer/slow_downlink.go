@@ -91,13 +91,16 @@ func (call *call) reviewDownlink(forecast callForecast, now time.Time) {
 	}
 	call.downlinkSample = downlinkSample{takenAt: now, receivedSize: counter.Load()}
 	lateAge := minLateAge + 3*forecast.roundTrip
-	if phase, _ := call.getPhase(); phase == phaseSent {
-		lateAge += getTransferTime(call.size, timelyBytesPerSecond)
-	}
 	if previous.takenAt.IsZero() || call.getAge(now) < lateAge {
 		return
 	}
 	rate := float64(call.downlinkSample.receivedSize-previous.receivedSize) / elapsed.Seconds()
+	if phase, _ := call.getPhase(); phase == phaseSent { // The permit of a sent read does not change.
+		call.permit.ReleaseIfLinkIsIdle(rate)
+		if call.getAge(now) < lateAge+getTransferTime(call.size, timelyBytesPerSecond) {
+			return
+		}
+	}
 	call.session.isDownlinkIdle = rate < minSlowDownlinkRate
 	if rate >= minSlowDownlinkRate && rate <= maxSlowDownlinkRate && !call.session.isDownlinkFast {
 		call.recordDownlinkVerdict(downlinkCongested)

@@ -1,0 +1,72 @@
+package transfer_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/transfer"
+)
+
+// countedConnection returns its descriptor when it is closed.
+type countedConnection struct {
+	net.Conn
+	release func()
+}
+
+func (connection countedConnection) Close() error {
+	connection.release()
+	return connection.Conn.Close()
+}
+
+// limitDescriptors makes dial fail with EMFILE while maxCount of its connections are open.
+func limitDescriptors(dial piecerpc.DialFunc, maxCount int64) piecerpc.DialFunc {
+	var openCount atomic.Int64
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		release := sync.OnceFunc(func() { openCount.Add(-1) })
+		if openCount.Add(1) > maxCount {
+			release()
+			return nil, syscall.EMFILE
+		}
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			release()
+			return nil, err
+		}
+		return countedConnection{connection, release}, nil
+	}
+}
+
+func TestCallsWaitForAConnectionOrADescriptor(t *testing.T) {
+	const limit = 10
+	runWithFleet(t, 40, []nodeProfile{mediumProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(30 << 10)
+		for _, poolConfig := range []piecerpc.PoolConfig{
+			{Dial: cluster.network.dialNode, MaxConnections: limit}, {Dial: limitDescriptors(cluster.network.dialNode, limit)},
+		} {
+			config := cluster.newSchedulerConfig(nil)
+			config.Pool = piecerpc.NewPool(poolConfig)
+			t.Cleanup(config.Pool.Close)
+			scheduler := transfer.NewScheduler(config)
+			var downloads sync.WaitGroup
+			for range 8 {
+				downloads.Go(func() {
+					for range 2 {
+						duration := timeReads(t, scheduler, foreground, stored.newReads(cluster.holders, ids.RequiredPieces)...)
+						checkAtMost(t, "the virtual time of a read", duration, 20*time.Second)
+					}
+				})
+			}
+			downloads.Wait()
+			writes := newSegment(t, 1, 30<<10).newWrites(cluster.holders)
+			runWrites(t, scheduler, writes)
+			requireOutcome(t, writes, transfer.OutcomeOK)
+		}
+	})
+}
