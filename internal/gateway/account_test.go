@@ -113,7 +113,7 @@ func testCustomerManagesKeys(t *testing.T, base *fixture) {
 
 func testLeakedKeyCannotBlockItsRevocation(t *testing.T, base *fixture) {
 	account := strings.ToLower(rand.Text())
-	_, err := base.cluster.Admin.CreateAccount(t.Context(), account, admin.AccountLimits{})
+	_, err := base.cluster.Admin.CreateAccount(t.Context(), account, admin.AccountLimits{RequestsPerSecond: 1})
 	testcheck.RequireNoError(t, err)
 	const scope = `{"permissions": ["read", "manage-keys"]}`
 	owner := base.withNewKey(t, account, admin.KeyScope{Permissions: accesskey.ListPermissionNames()})

@@ -162,7 +162,8 @@ func (change *Change) selectEvictedKeys(newKey *controlpb.AccessKey) ([]*control
 	keys := change.state.ListKeys(ids.AccountID(newKey.AccountId))
 	requiredIDs := findRequiredIDs(keys, change.Time, change.FeatureVersion)
 	for _, key := range keys {
-		if !key.IsCustomerIssued {
+		isExempt := isVersion4Predecessor(key) && requiredIDs[key.Id] && !IsKeyValid(key, change.Time)
+		if !key.IsCustomerIssued || isExempt {
 			continue
 		}
 		keyCount++

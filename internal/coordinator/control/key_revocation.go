@@ -98,6 +98,12 @@ func (change *Change) markRevoked(keys []*controlpb.AccessKey) {
 	}
 }
 
+// isVersion4Predecessor reports whether only the record of key links it to its successor. From feature version 5,
+// no further key becomes one, so the limits that an account had at that upgrade bound their number.
+func isVersion4Predecessor(key *controlpb.AccessKey) bool {
+	return key.SuccessorId != "" && !accesskey.IsSameLineage(key.Id, key.SuccessorId)
+}
+
 // findRequiredIDs returns the IDs of the keys that are valid at now, and of the records that a revocation needs to
 // reach them. A predecessor needs no record if its ID has the lineage of its successor.
 func findRequiredIDs(keys []*controlpb.AccessKey, now clustertime.Time, featureVersion uint32) map[string]bool {
@@ -108,7 +114,7 @@ func findRequiredIDs(keys []*controlpb.AccessKey, now clustertime.Time, featureV
 			validIDs[key.Id] = true
 		}
 		linkingIDs[key.Id] = append(linkingIDs[key.Id], key.ParentId, key.IssuerId, key.SuccessorId)
-		if key.SuccessorId != "" && !accesskey.IsSameLineage(key.Id, key.SuccessorId) {
+		if isVersion4Predecessor(key) {
 			linkingIDs[key.SuccessorId] = append(linkingIDs[key.SuccessorId], key.Id)
 		}
 	}

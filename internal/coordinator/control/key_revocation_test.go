@@ -66,6 +66,23 @@ func TestSelfRotationsNeverReachTheKeyLimit(t *testing.T) {
 	requireValidKeys(control, "restic", "root")
 }
 
+// The IDs of feature version 4 share no lineage, so these records cannot be evicted.
+func TestPredecessorsOfVersion4DoNotFillTheKeyLimit(t *testing.T) {
+	control := newKeyFixture(t)
+	firstID := accesskey.GenerateID()
+	control.expectResult(nil, newKeyChange("root", &pb.CreateKey{Id: firstID, Permissions: managerPermissions, Prefix: strings.Repeat("p", 1024)}))
+	id := firstID
+	for range maxCustomerKeysSize / 1024 {
+		newID := accesskey.GenerateID()
+		control.expectResult(nil, newKeyChange(id, &pb.RotateKey{OldId: id, NewId: newID, Grace: testGrace}))
+		control.group.AdvanceTime(2 * time.Hour)
+		id = newID
+	}
+	evictInvalidKeys(control)
+	control.expectResult(nil, &pb.RevokeKey{Id: firstID})
+	requireValidKeys(control, "restic", "root")
+}
+
 func TestRevocationReachesTheKeysThatARotationHasMoved(t *testing.T) {
 	control := newKeyFixture(t)
 	control.expectResult(nil, &pb.CreateKey{Id: "leaked", AccountName: "acme", Permissions: managerPermissions})

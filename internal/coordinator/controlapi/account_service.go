@@ -41,7 +41,7 @@ type accountService struct {
 func (service *accountService) ChangeKey(
 	ctx context.Context, request *controlpb.ChangeKeyRequest,
 ) (*controlpb.ChangeKeyResponse, error) {
-	identity, err := service.authenticateAtLeader(ctx)
+	identity, err := service.authenticateCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +69,13 @@ func (service *accountService) ChangeKey(
 	return &controlpb.ChangeKeyResponse{
 		Key: service.convertKeyTimes(newKey), SecretKey: service.authorizer.getSecret(newKey),
 	}, nil
+}
+
+func (service *accountService) authenticateCaller(ctx context.Context) (Identity, error) {
+	if err := service.replica.readAtLeader(ctx); err != nil {
+		return Identity{}, err
+	}
+	return service.authorizer.authorize(ctx, AccessAccount, func(Identity) error { return nil })
 }
 
 // admitKeyChange only keeps useless entries out of the log. Apply authorizes the change.
@@ -154,7 +161,7 @@ func (service *accountService) logKeyChange(
 
 // authenticateReader returns a caller that has permission.
 func (service *accountService) authenticateReader(ctx context.Context, permission controlpb.Permission) (Identity, error) {
-	identity, err := service.authenticateAtLeader(ctx)
+	identity, err := service.authenticateCaller(ctx)
 	if err == nil {
 		err = identity.CheckPermission(permission)
 	}

@@ -51,6 +51,9 @@ const (
 	AccessDescription
 	// AccessScopedList is one coordinator's part of a listing, which counts as a whole request.
 	AccessScopedList
+	// AccessAccount concerns the account's keys or usage. These calls have their own rate limits instead of the
+	// account's, which a leaked key could use up.
+	AccessAccount
 )
 
 // Identity is an authenticated customer. Its records must not be modified.
@@ -180,7 +183,7 @@ func (authorizer *Authorizer) authorize(ctx context.Context, access Access, chec
 // of its shards count as at most the requests of one second, because it could otherwise never succeed.
 func (authorizer *Authorizer) countRequest(ctx context.Context, account *controlpb.Account, access Access) error {
 	limit := int(account.RequestsPerSecond)
-	if limit == 0 {
+	if limit == 0 || access == AccessAccount {
 		return nil
 	}
 	tokensPerRequest := authorizer.shardCount
