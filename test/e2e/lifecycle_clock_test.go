@@ -54,6 +54,17 @@ func TestDateRuleThatIsWrittenWhileTheClocksAreAheadAwaitsItsDate(t *testing.T) 
 	setOffset(30 * day)
 	putUntilDated("z", time.Now().Add(29*day))
 	applyRules(client.LifecycleRule{Prefix: "kept", ExpirationDate: time.Now().Add(10 * day).Truncate(day)})
+	// A new bucket's date shows when the control group has recorded the step.
+	devtest.WaitUntil(t, func(ctx context.Context) error {
+		bucket, err := customer.CreateBucket(ctx, "probe")
+		if err == nil && time.Until(bucket.CreatedAt) < 29*day {
+			err = fmt.Errorf("the bucket has the date %s, expected one 30 days ahead", bucket.CreatedAt)
+		}
+		return errors.Join(err, customer.DeleteBucket(ctx, "probe"))
+	})
+	testcheck.RequireNoError(t, customer.SetLifecycle(t.Context(), "dated", nil))
+	putUntilDated("z", time.Time{})
+	applyRules(client.LifecycleRule{Prefix: "kept", ExpirationDate: time.Now().Add(10 * day).Truncate(day)})
 	_, err = customer.Head(t.Context(), "dated", "kept")
 	testcheck.RequireNoError(t, err)
 }
