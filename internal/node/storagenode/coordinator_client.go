@@ -25,6 +25,9 @@ type coordinatorClient struct {
 	address    string
 	connection *callstream.SerialClient
 	expiresAt  time.Time
+	// rejectingAddress has refused the node or its address in every reply since rejectedSince. It may be empty.
+	rejectingAddress string
+	rejectedSince    time.Time
 }
 
 // attemptPolicy has the timing of the attempts of one call.
@@ -101,12 +104,33 @@ func (client *coordinatorClient) runAttempts(
 	return err
 }
 
+// recordVerdict takes whether the last reply refused the node or its address. After timeout, the next call tries the
+// other coordinators first: only the one that receives a request dials the node, and its own route may be at fault.
+func (client *coordinatorClient) recordVerdict(isRejected bool, timeout time.Duration) {
+	switch {
+	case !isRejected:
+		client.rejectingAddress = ""
+	case client.rejectingAddress != client.address:
+		client.rejectingAddress = client.address
+		client.rejectedSince = time.Now()
+	case time.Since(client.rejectedSince) > timeout:
+		client.rejectedSince = time.Now()
+		client.closeConnection()
+	}
+}
+
 // planAttempts lists each coordinator once. It moves an unexpired connection into the first attempt.
 func (client *coordinatorClient) planAttempts(current *session) (attempts []attempt) {
 	addresses := client.member.listCoordinators(current)
 	index := slices.Index(addresses, client.address)
 	switch {
 	case client.connection == nil:
+		if index >= 0 && client.address == client.rejectingAddress {
+			// In a fixed order, the node returns to no coordinator before it has tried all.
+			slices.Sort(addresses)
+			nextIndex := slices.Index(addresses, client.address) + 1
+			addresses = slices.Concat(addresses[nextIndex:], addresses[:nextIndex])
+		}
 	case time.Now().After(client.expiresAt):
 		client.closeConnection()
 		// The expired coordinator is second at the latest, because it may be the only one that this node can reach.

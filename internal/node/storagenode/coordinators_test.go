@@ -163,3 +163,31 @@ func TestReplyOfAnOldCoordinatorDoesNotReplaceANewToken(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeLeavesACoordinatorThatKeepsRejectingItsAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 36 * time.Second
+		client := coordinatorClient{member: &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}}
+		defer client.closeConnection()
+		current := &session{CoordinatorAddresses: []string{"127.0.0.1:1", "127.0.0.1:2"}}
+		callRejected := func(delay time.Duration) string {
+			time.Sleep(delay)
+			// The call sends nothing, so no connection is dialed.
+			testcheck.RequireNoError(t, client.runAttempts(t.Context(), current, attemptPolicy{timeout: time.Second},
+				func(context.Context, *callstream.SerialClient) error { return nil }))
+			client.recordVerdict(true, timeout)
+			return client.address
+		}
+		address := callRejected(0)
+		for round := range 20 {
+			if callRejected(timeout) != address || callRejected(time.Second) != address {
+				t.Fatalf("round %d: the client has left %s, expected it to stay for %s", round, address, timeout)
+			}
+			nextAddress := callRejected(0)
+			if nextAddress == address {
+				t.Fatalf("round %d: the client stays with %s, expected the other coordinator", round, address)
+			}
+			address = nextAddress
+		}
+	})
+}

@@ -80,6 +80,11 @@ func (loop *heartbeatLoop) sendUntilStopped(ctx context.Context) error {
 		}
 		loop.publishResult(err)
 		current := n.session.Load()
+		// A change of address takes node.offline_timeout at one coordinator while the old address answers.
+		loop.client.recordVerdict(
+			status.Code(err) == codes.FailedPrecondition || (err == nil && loop.addressError != ""),
+			current.OfflineTimeout+current.heartbeatInterval,
+		)
 		if status.Code(err) == codes.PermissionDenied && len(current.OrderKeys) == 0 {
 			refusalCount++
 			if refusalCount == maxTokenRefusals {
