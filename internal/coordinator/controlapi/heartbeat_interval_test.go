@@ -14,7 +14,7 @@ func TestLongOfflineTimeoutDoesNotDelayHeartbeats(t *testing.T) {
 	node := f.newNode()
 	join := f.newJoinRequest(f.startListener(node))
 	controltest.Must(node.Join(t.Context(), join))
-	reply := controltest.Must(node.Heartbeat(t.Context(), &nodepb.HeartbeatRequest{Address: join.Address}))
+	reply := controltest.Must(node.sendRequest(t, &nodepb.HeartbeatRequest{Address: join.Address}))
 	if actual := time.Duration(reply.HeartbeatIntervalNanos); actual != 6*time.Second {
 		t.Errorf("the heartbeat interval is %s, expected 6s", actual)
 	}

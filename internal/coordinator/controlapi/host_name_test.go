@@ -69,10 +69,7 @@ func TestFleetTableHasOnlyVerifiedAddressesOfAHostName(t *testing.T) {
 		return view.Nodes.GetNode(1).Address
 	}
 	sendHeartbeat := func() string {
-		time.Sleep(heartbeatSpacing)
-		response, _ := node.Heartbeat(
-			t.Context(), &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1, FreeBytes: 1 << 40},
-		)
+		response, _ := node.sendRequest(t, &nodepb.HeartbeatRequest{Address: advertised, InstanceId: 1, FreeBytes: 1 << 40})
 		return response.GetAddressError()
 	}
 	if address := getPublishedAddress(); address != "203.0.113.1:7777" {

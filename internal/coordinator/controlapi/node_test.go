@@ -99,11 +99,18 @@ const heartbeatSpacing = 110 * time.Millisecond
 func (node *testNode) sendHeartbeat(
 	t testing.TB, listener net.Listener, instance uint64,
 ) (*nodepb.HeartbeatResponse, error) {
-	time.Sleep(heartbeatSpacing)
-	return node.Heartbeat(
-		t.Context(),
-		&nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: instance, FreeBytes: 1 << 40},
-	)
+	return node.sendRequest(t, &nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: instance, FreeBytes: 1 << 40})
+}
+
+// sendRequest repeats a heartbeat that the coordinator cannot forward, as a node does. A forward times out after one
+// heartbeat interval, which is 200 ms in many tests.
+func (node *testNode) sendRequest(t testing.TB, request *nodepb.HeartbeatRequest) (reply *nodepb.HeartbeatResponse, err error) {
+	testcheck.WaitUntil(t, "the coordinator forwards heartbeats", func() bool {
+		time.Sleep(heartbeatSpacing)
+		reply, err = node.Heartbeat(t.Context(), request)
+		return !strings.Contains(status.Convert(err).Message(), "cannot forward heartbeats")
+	})
+	return reply, err
 }
 
 func (f *fixture) getMember() admin.Member {
