@@ -93,6 +93,9 @@ The lease counted the present nodes, so [retirements and joins](bugs/followup-3-
 | One record of the last alias and the count, which the leader updates only under the lease of the previous record | Chosen. An operator's command replaces it without a lease |
 | Count a retired node for `gc.trash_retention` | A fleet that shrinks by three quarters in a week, by ordinary exits, would stop |
 
+The first version [stopped a new cluster](bugs/points-2-stopped-first-node-refuses-all-customers.md) whose first node had left. A record of under 35 nodes now
+changes without a lease once there are 35, so such a backup counts as one without nodes.
+
 The lease uses `CLOCK_BOOTTIME`, so it ends while a machine is suspended. That is tested only with an injected clock.
 
 In what remains, no node can tell the two sides apart:

@@ -57,7 +57,7 @@ func (module *incarnationModule) storeLeaseFleet(change *Change, record *restore
 
 // GetLeaseFleet returns the nodes of which the fleet lease needs a quorum. Without a record, those are all of nodes.
 //
-// Invariant: a record changes only under the lease of the previous one, or by an operator's command. Coordinators that
+// Invariant: once the fleet can store a segment, a record changes only under the lease of the previous one, or by an operator's command. Coordinators that
 // have lost the lease to a restored cluster therefore regain none by admitting or retiring nodes.
 func (state *State) GetLeaseFleet(nodes *fleet.Table) (leaseFleet fleet.LeaseFleet, isRecorded bool) {
 	record := state.incarnation.leaseFleet.Load()

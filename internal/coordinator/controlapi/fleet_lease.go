@@ -13,6 +13,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -43,13 +44,20 @@ func (lease *termLease) getRemaining(values settings.Values, now time.Duration) 
 	return max(lease.confirmedAt+settings.NodeOfflineTimeout.Get(values)-now, 0)
 }
 
-// updateLeaseFleet makes the joins and departures of nodes count. The caller must have held the lease after it read
-// nodes. It does not retry: the next evaluation calls it again.
-func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, nodes *fleet.Table) {
+// updateLeaseFleet makes the joins and departures of nodes count, if the leader held the lease after it read nodes.
+// It does not retry: the next evaluation calls it again.
+//
+// The first fleet that can store a segment needs no lease. No backup from before it has an object with content, and
+// the loss of a cluster's first node must not stop the cluster.
+func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, nodes *fleet.Table, hasLease bool) {
 	group := leader.replica.group
 	recorded, isRecorded := leader.replica.state.GetLeaseFleet(nodes)
 	expected := fleet.NewLeaseFleet(nodes)
 	if group.GetFeatureVersion() < feature.Version5 || expected.LastAlias == 0 || (isRecorded && recorded == expected) {
+		return
+	}
+	isFirstUsableFleet := recorded.LastAlias < ids.MinimumCommitPieces && expected.NodeCount >= ids.MinimumCommitPieces
+	if !hasLease && !isFirstUsableFleet {
 		return
 	}
 	if _, err := control.Propose(ctx, group, control.TagIncarnation, restorepb.NewLeaseFleetCommand(expected)); err != nil {

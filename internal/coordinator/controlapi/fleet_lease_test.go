@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,8 +89,9 @@ func startClusterWithoutLease(t *testing.T) (f *fixture, key admin.Key, bucket u
 // A retransmitted heartbeat states the idle time at which it was sent, however late it arrives.
 func TestHeartbeatCountsFromWhenItWasSent(t *testing.T) {
 	f, key, bucket, node, listener := startClusterWithoutLease(t)
+	time.Sleep(2 * time.Second) // The last reply is then older than node.offline_timeout.
 	request := &nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: 1, ConnectionIdleNanos: 1}
-	controltest.Must(node.Heartbeat(t.Context(), request))
+	_, _ = node.Heartbeat(t.Context(), request) // A repetition after a refusal would be a current heartbeat.
 	f.requireRefusedWrites(key, bucket, func() { time.Sleep(heartbeatSpacing) })
 
 	testcheck.WaitUntil(t, "a heartbeat after a long idle time allows writes", func() bool {
@@ -215,5 +217,22 @@ func TestOrderThatAFollowerSentExtendsTheLease(t *testing.T) {
 		_, err := router.CallMethod(t.Context(), coordinators, ids.ControlGroup,
 			controlpb.NewControlPeerClient, controlpb.ControlPeerClient.ForwardHeartbeats, batch)
 		return err == nil && f.authorizeWrite(f.Leader, key, bucket) == nil
+	})
+}
+
+func TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes(t *testing.T) {
+	f, key, bucket, _, _ := startClusterWithoutLease(t)
+	listenersByNode := map[*testNode]net.Listener{}
+	for range ids.MinimumCommitPieces {
+		node, listener := f.joinNode()
+		listenersByNode[node] = listener
+	}
+	testcheck.WaitUntil(t, "the new nodes allow writes", func() bool {
+		var heartbeats sync.WaitGroup
+		for node, listener := range listenersByNode {
+			heartbeats.Go(func() { _, _ = node.sendHeartbeat(t, listener, 1) })
+		}
+		heartbeats.Wait()
+		return f.authorizeWrite(f.Leader, key, bucket) == nil
 	})
 }

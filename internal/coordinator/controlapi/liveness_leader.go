@@ -188,9 +188,7 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		if proto.Size(update) > 0 {
 			leader.proposeUpdate(ctx, update)
 		}
-		if hasLease {
-			leader.updateLeaseFleet(ctx, view.Nodes)
-		}
+		leader.updateLeaseFleet(ctx, view.Nodes, hasLease)
 	})
 }
 

@@ -22,8 +22,8 @@ func (status *Status) addNodeContactAlerts(nodes *adminpb.ListNodesResponse, inc
 	}
 	if nodes.IsFleetLeaseExpired {
 		status.addCriticalAlert("fleet_lease_expired",
-			"customers are refused, because too few nodes have been in contact within %s; if the others are lost for good "+
-				`and no restore has replaced this cluster, retire them and run "nimbara admin access recount-fleet"`,
+			"customers are refused, because too few nodes have been in contact within %s; nodes that joined since do not count. "+
+				`If the others are lost for good, and no later restore has replaced these coordinators, retire them and run "nimbara admin access recount-fleet"`,
 			settings.NodeOfflineTimeout.GetName())
 	}
 }
