@@ -121,6 +121,7 @@ func newTerm(now clustertime.Time) *term {
 	current := &term{
 		startTime:         now,
 		startMonotonic:    time.Now(),
+		breaker:           schedule.CircuitBreaker{StartTime: now},
 		fallbackQueue:     make(chan []fallbackAttempt, fallbackQueueLength),
 		planner:           schedule.NewPlanner(sample.NewSecureRandom(), now),
 		drawer:            shardDrawer{sample.NewSecureRandom()},

@@ -49,6 +49,9 @@ type observation struct {
 // CircuitBreaker detects faults that are too widespread to be those of single nodes. The
 // zero value is ready for use. It is not safe for concurrent use.
 type CircuitBreaker struct {
+	// StartTime is that of the leader's term.
+	StartTime clustertime.Time
+
 	latest map[ids.NodeAlias]observation
 	// recent is a ring of the results of nodes that were not under suspicion.
 	// Suspects are challenged more often, and would dominate it.
@@ -91,6 +94,9 @@ func (breaker *CircuitBreaker) GetState(
 		state.countNode(result.failing)
 	}
 	state.RecentCount = state.ChallengedCount
+	// Stored passes may predate a fault, so they outweigh the recent results only until a new leader has its own.
+	hasOwnResults := now.Sub(breaker.StartTime) > 2*(policy.CoverageInterval+policy.Timeout)
+	state.Open = hasOwnResults && isMajority(state.FailingCount, state.RecentCount)
 	for member := range nodes {
 		if _, hasResult := breaker.latest[member.Alias]; hasResult || member.Facts.IsFinal() {
 			continue
@@ -100,7 +106,7 @@ func (breaker *CircuitBreaker) GetState(
 			state.countNode(isFailing)
 		}
 	}
-	state.Open = isMajority(state.FailingCount, state.ChallengedCount) ||
+	state.Open = state.Open || isMajority(state.FailingCount, state.ChallengedCount) ||
 		breaker.isRecentMajorityFailing(policy.CoverageInterval, now)
 	return state
 }

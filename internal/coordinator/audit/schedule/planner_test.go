@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +97,27 @@ func TestCircuitBreakerNeedsAMajorityAndReleasesItself(t *testing.T) {
 		if state := breaker.GetState(policy, noNodes, nil, 0); state.Open != (failingPercent > 50) ||
 			state.AllowsDeadlines() == state.Open {
 			t.Errorf("state is %+v with %d%% of the nodes failing", state, failingPercent)
+		}
+	}
+}
+
+// The failing nodes are suspects, so the window of the other nodes' results does not show them.
+func TestPassesFromBeforeAPauseDoNotOutweighRecentFailures(t *testing.T) {
+	policy := reputation.NewPolicy(settings.Values{})
+	var members []*fleet.Node
+	for alias := range ids.NodeAlias(90) {
+		members = append(members, &fleet.Node{Alias: alias})
+	}
+	getNode := func(*fleet.Node) Node { return Node{Reputation: &reputation.Record{Passed: 1}, PieceCount: 1} }
+	// At the start of a term, the pending challenges are retried before the other nodes are challenged.
+	for age, expectedOpen := range map[time.Duration]bool{0: false, 100 * policy.CoverageInterval: true} {
+		var breaker CircuitBreaker
+		now := breaker.StartTime.Add(age)
+		for alias := range ids.NodeAlias(minimumBreakerNodes) {
+			breaker.RecordOutcome(alias, reputation.OutcomeUnanswered, true, now)
+		}
+		if state := breaker.GetState(policy, slices.Values(members), getNode, now); state.Open != expectedOpen {
+			t.Errorf("the state is %+v after %s, expected Open = %t", state, age, expectedOpen)
 		}
 	}
 }
