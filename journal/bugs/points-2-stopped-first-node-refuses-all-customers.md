@@ -8,3 +8,5 @@
 Such a backup has no object with content.
 
 **Test.** `TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes` fails without the fix.
+
+**What remains.** A restore brings back the record of its backup. If too few of those nodes are left, the cluster needs `admin access recount-fleet`, which its alert names.

@@ -173,6 +173,9 @@ func (service credentialService) GetCors(ctx context.Context, request *controlpb
 	if err := service.replica.synchronize(ctx); err != nil {
 		return nil, err
 	}
+	if err := service.authorizer.checkReadLease(); err != nil {
+		return nil, err
+	}
 	bucket := service.replica.state.FindBucket(request.BucketName)
 	return cmp.Or(bucket.GetProperties().GetCors(), &metadatapb.Cors{}), nil
 }

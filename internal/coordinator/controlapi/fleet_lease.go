@@ -113,12 +113,18 @@ func (lease *fleetLease) checkValid() error {
 // because a restored cluster may have revoked or created the key, and changed anything that the request reads.
 func (authorizer *Authorizer) confirmCredential(ctx context.Context, check func() error) error {
 	err := authorizer.replica.confirmDenial(ctx, check)
-	// A trial restore has no nodes, and is not the cluster of any customer.
-	isTrial := authorizer.replica.state.GetIncarnationRecord().GetIsTrial()
-	if isTrial || errors.Is(err, controlerror.ErrAccessLocked) || errors.Is(err, rpcerror.ErrUnavailable) {
+	if errors.Is(err, controlerror.ErrAccessLocked) || errors.Is(err, rpcerror.ErrUnavailable) {
 		return err
 	}
-	return cmp.Or(authorizer.lease.checkValid(), err)
+	return cmp.Or(authorizer.checkReadLease(), err)
+}
+
+// checkReadLease exempts a trial restore, which has no nodes and is not the cluster of any customer.
+func (authorizer *Authorizer) checkReadLease() error {
+	if authorizer.replica.state.GetIncarnationRecord().GetIsTrial() {
+		return nil
+	}
+	return authorizer.lease.checkValid()
 }
 
 // CheckFleetLease returns rpcerror.ErrUnavailable while this coordinator must not start a customer's write.

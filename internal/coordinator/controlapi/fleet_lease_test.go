@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
@@ -48,6 +50,8 @@ func TestCustomersNeedTheHeartbeatsOfTheFleet(t *testing.T) {
 	f.waitForRefusedWrites(key, bucket)
 	f.createBucket(key, "logs", rpcerror.ErrUnavailable)
 	f.expectAccess(key, bucket, controlapi.AccessRead, rpcerror.ErrUnavailable)
+	_, err := controlpb.NewCredentialsClient(f.Connect(f.Follower, nil)).GetCors(t.Context(), &controlpb.GetCorsRequest{BucketName: "photos"})
+	expectCode(t, err, codes.Unavailable, "too few nodes")
 	// A restored cluster may have created the bucket and the key.
 	f.expectAccess(key, bucket+1, controlapi.AccessRead, rpcerror.ErrUnavailable)
 	f.expectAccess(admin.Key{AccessKey: "unknown"}, bucket, controlapi.AccessRead, rpcerror.ErrUnavailable)
