@@ -233,6 +233,9 @@ func (queue *Queue) Defer(id LeaseID, item Item, now time.Time) {
 		entry.failureCount = min(entry.failureCount+1, maxFailureCount)
 		entry.deferredAt = int64(now.Sub(queue.origin))
 		entry.isRetryEarly = false
+		if queue.isTrialRetry(item.ID) {
+			queue.trial = trialRetry{}
+		}
 		entry.scanGeneration = queue.scanGeneration
 		queue.updateEntry(index, item, stateDeferred)
 	}

@@ -183,6 +183,13 @@ func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 			sum.ByteCount += int64(leased.byteCount)
 		}
 	}
+	// The trials of a segment that is lost for good must not keep an emergency.
+	if index, found := queue.indexes[queue.trial.segment]; found && queue.trial.urgentEnd != 0 {
+		if trial := &queue.arena.entries[index]; trial.isUrgentSalvage && trial.rank < end {
+			sum.SegmentCount = max(sum.SegmentCount-1, 0)
+			sum.ByteCount = max(sum.ByteCount-int64(trial.byteCount), 0)
+		}
+	}
 	return sum
 }
 

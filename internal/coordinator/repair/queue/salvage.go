@@ -8,7 +8,7 @@ import (
 // Only an attempt shows whether suspended or unserving holders supply their pieces. Urgent salvage attempts have the
 // lowest ranks, so failing ones would starve the segments that can be rebuilt. These constants bound that.
 const (
-	// maxSegmentSalvageFailures consecutive failures demote one segment to ranking.RankSalvage.
+	// maxSegmentSalvageFailures consecutive failures demote one segment to ranking.RankSalvage, until such a one succeeds.
 	maxSegmentSalvageFailures = 3
 	// maxSalvageFailures demotes all segments, until the next success.
 	maxSalvageFailures = 256
@@ -32,7 +32,7 @@ func (item Item) IsSelectedBy(maxRank ranking.Rank) bool {
 func (queue *Queue) isSalvageDemoted() bool { return queue.salvageFailureCount >= maxSalvageFailures }
 
 func (queue *Queue) getEffectiveRank(item Item, failureCount uint8) ranking.Rank {
-	if failureCount >= maxSegmentSalvageFailures || queue.isSalvageDemoted() {
+	if (failureCount >= maxSegmentSalvageFailures || queue.isSalvageDemoted()) && !queue.isTrialRetry(item.ID) {
 		return item.getWorkRank()
 	}
 	return item.Rank
@@ -53,10 +53,19 @@ func (queue *Queue) RecordSalvageResult(id LeaseID, segment ids.SegmentID, hasSt
 	switch {
 	case hasStoredPiece:
 		queue.salvageFailureCount = max(queue.salvageFailureCount-failuresPerSalvageSuccess, 0)
-	case leased.rank != ranking.RankSalvage: // A demoted attempt has delayed no repair.
+	// A demoted attempt has delayed no repair, and there is only one trial at a time.
+	case leased.rank != ranking.RankSalvage && !queue.isTrialRetry(segment):
 		queue.salvageFailureCount = min(queue.salvageFailureCount+1, maxSalvageFailures)
 	}
-	if queue.isSalvageDemoted() != wasDemoted {
+	haveHoldersReturned := hasStoredPiece && leased.failureCount >= maxSegmentSalvageFailures
+	if haveHoldersReturned {
+		for index := range queue.arena.entries {
+			if member := &queue.arena.entries[index]; member.isUrgentSalvage {
+				member.failureCount = min(member.failureCount, 1)
+			}
+		}
+	}
+	if haveHoldersReturned || queue.isSalvageDemoted() != wasDemoted {
 		queue.updateSalvageRanks()
 	}
 }

@@ -56,3 +56,30 @@ func TestFailingSalvageYieldsToRepairsUntilAnAttemptSucceeds(t *testing.T) {
 	queue.RecordSalvageResult(1001, first.ID, true)
 	checkLease(t, queue, 1002, allRepairs, origin, second, repairs[1])
 }
+
+func TestDemotedSegmentsAreUrgentAgainOnceTheirHoldersReturn(t *testing.T) {
+	const urgentEnd = 41
+	salvages := []Item{newUrgentSalvage(1, 24), newUrgentSalvage(2, 25), newUrgentSalvage(3, 26)}
+	queue, now := New(10, origin), origin
+	for attempt := range LeaseID(maxSegmentSalvageFailures) {
+		now = now.Add(time.Hour)
+		for _, item := range salvages {
+			queue.Offer(item)
+		}
+		checkLease(t, queue, attempt, allRepairs, now, salvages...)
+		for _, item := range salvages {
+			queue.RecordSalvageResult(attempt, item.ID, false)
+			queue.Defer(attempt, item, now)
+		}
+	}
+
+	now = now.Add(minRetryDelay)
+	queue.StartTrialRetry(urgentEnd, now)
+	checkLease(t, queue, 100, allRepairs, now, salvages[0])
+	if load := queue.SumLoadBelow(urgentEnd); load.SegmentCount != 0 {
+		t.Errorf("the urgent load is %+v during the trial, expected none that starts an emergency", load)
+	}
+	queue.RecordSalvageResult(100, salvages[0].ID, true)
+	queue.RecordProgress(100, salvages[0].ID, true)
+	checkLease(t, queue, 101, allRepairs, now, salvages[1:]...)
+}

@@ -11,21 +11,25 @@ import (
 // facts, and only an attempt shows that. The others keep their delays, so a lasting failure wastes little.
 type trialRetry struct {
 	segment ids.SegmentID
-	// urgentEnd is the argument of StartTrialRetry, or 0 before its first trial.
+	// urgentEnd is the argument of StartTrialRetry, or 0 while there is no trial.
 	urgentEnd ranking.Rank
 }
 
+func (queue *Queue) isTrialRetry(segment ids.SegmentID) bool {
+	return queue.trial.urgentEnd != 0 && queue.trial.segment == segment
+}
+
 // StartTrialRetry ends the delay of the longest deferred segment below urgentEnd, unless the last trial is in progress.
+// That includes the demoted salvage attempts.
 func (queue *Queue) StartTrialRetry(urgentEnd ranking.Rank, now time.Time) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if index, found := queue.indexes[queue.trial.segment]; found && queue.trial.urgentEnd != 0 &&
-		queue.arena.entries[index].state != stateDeferred {
+	if _, found := queue.indexes[queue.trial.segment]; found && queue.trial.urgentEnd != 0 {
 		return
 	}
 	for index := queue.deferred.head; index != 0; index = queue.arena.entries[index].next {
 		deferred := &queue.arena.entries[index]
-		if deferred.rank < urgentEnd && now.Sub(queue.origin)-time.Duration(deferred.deferredAt) >= minRetryDelay {
+		if deferred.assessedRank < urgentEnd && now.Sub(queue.origin)-time.Duration(deferred.deferredAt) >= minRetryDelay {
 			queue.trial = trialRetry{segment: deferred.id, urgentEnd: urgentEnd}
 			queue.updateEntry(index, queue.getItem(index), stateWaiting)
 			return
@@ -36,13 +40,13 @@ func (queue *Queue) StartTrialRetry(urgentEnd ranking.Rank, now time.Time) {
 // completeTrialRetry ends the delay of every urgent segment, if segment is that of the trial. It has gained a piece.
 func (queue *Queue) completeTrialRetry(segment ids.SegmentID) {
 	trial := queue.trial
-	if segment != trial.segment {
+	if !queue.isTrialRetry(segment) {
 		return
 	}
 	queue.trial = trialRetry{}
 	for index := queue.deferred.head; index != 0; {
 		deferred := queue.arena.entries[index]
-		if deferred.rank < trial.urgentEnd {
+		if deferred.assessedRank < trial.urgentEnd {
 			queue.updateEntry(index, queue.getItem(index), stateWaiting)
 		}
 		index = deferred.next
