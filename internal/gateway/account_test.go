@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -125,8 +127,15 @@ func testLeakedKeyCannotBlockItsRevocation(t *testing.T, base *fixture) {
 	thief := owner.withCreatedKey(leakedKeys[len(leakedKeys)-1])
 	for _, key := range leakedKeys {
 		testcheck.WaitForSuccess(t, time.Minute, time.Millisecond, func(context.Context) error {
-			if status, _ := thief.callAccount(t, "revoke-key", `{"access_key": "unknown"}`); status != http.StatusServiceUnavailable {
-				return fmt.Errorf("the thief's call has status %d, expected the rate limit", status)
+			// The calls are concurrent, because the latency of a loaded machine keeps sequential ones below the rate limit.
+			statuses := make([]int, 32)
+			var calls sync.WaitGroup
+			for index := range statuses {
+				calls.Go(func() { statuses[index], _ = thief.callAccount(t, "revoke-key", `{"access_key": "unknown"}`) })
+			}
+			calls.Wait()
+			if !slices.Contains(statuses, http.StatusServiceUnavailable) {
+				return fmt.Errorf("the thief's calls have the statuses %d, expected the rate limit", statuses)
 			}
 			return nil
 		})

@@ -27,9 +27,12 @@ func TestRequestsWithLargeMemoryKeepTheirPermits(t *testing.T) {
 			stalled := &request{filter: filter, ctx: t.Context(), route: route{operation: operation}, http: &fasthttp.RequestCtx{}}
 			stalled.http.Request.Header.SetContentLength(55 * minDeleteEntrySize)
 			gate, permitCount := stalled.selectGate()
-			for range expectedLimit {
+			for admittedCount := range expectedLimit {
 				described := overload.Request{PermitCount: permitCount, IsRefusable: true}
 				if _, err := gate.AdmitRequest(fairshare.WithAccount(t.Context(), 1), described); err != nil {
+					if admittedCount == 0 {
+						t.Errorf("the first request of %s returned %v, expected its admission", operation, err)
+					}
 					return
 				}
 				time.Sleep(time.Second)

@@ -42,17 +42,22 @@ func (cluster revocationSite) checkSuperseded() error {
 	return cluster.checkFileContent("cluster/[ab]/data/SUPERSEDED", "restored")
 }
 
-// requireNodeToRefuseTrial starts the stopped node, which can reach only the trial.
-func (cluster revocationSite) requireNodeToRefuseTrial(trialHost string) {
-	// A node logs only the error of the last address that it has tried.
+// setNodeCoordinator makes host the only coordinator that the stopped node knows.
+func (cluster revocationSite) setNodeCoordinator(host string) (restoreSession func()) {
 	var session map[string]any
 	path := filepath.Join(cluster.directory, "node/session.json")
 	content, err := os.ReadFile(path)
 	testcheck.RequireNoError(cluster.t, errors.Join(err, json.Unmarshal(content, &session)))
-	session["coordinator_addresses"] = []string{trialHost + ":7100"}
-	trialContent, err := json.Marshal(session)
-	testcheck.RequireNoError(cluster.t, errors.Join(err, os.WriteFile(path, trialContent, 0o600)))
+	session["coordinator_addresses"] = []string{host + ":7100"}
+	changedContent, err := json.Marshal(session)
+	testcheck.RequireNoError(cluster.t, errors.Join(err, os.WriteFile(path, changedContent, 0o600)))
+	return func() { testcheck.RequireNoError(cluster.t, os.WriteFile(path, content, 0o600)) }
+}
 
+// requireNodeToRefuseTrial starts the stopped node, which can reach only the trial.
+func (cluster revocationSite) requireNodeToRefuseTrial(trialHost string) {
+	// A node logs only the error of the last address that it has tried.
+	restoreSession := cluster.setNodeCoordinator(trialHost)
 	cluster.startProcess("returning", "nimbara-node run --data-dir node")
 	devtest.WaitUntil(cluster.t, func(context.Context) error {
 		if cluster.checkFileContent("node/session.json", `"incarnation"`) == nil {
@@ -61,7 +66,7 @@ func (cluster revocationSite) requireNodeToRefuseTrial(trialHost string) {
 		return cluster.checkFileContent("returning-*.log", "unknown authority")
 	})
 	cluster.stopService("returning")
-	testcheck.RequireNoError(cluster.t, os.WriteFile(path, content, 0o600))
+	restoreSession()
 }
 
 // requireLiveClusterToRecover starts the live coordinators and the node beside the unlocked trial.

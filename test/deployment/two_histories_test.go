@@ -41,6 +41,15 @@ func TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes(t *testing.T) {
 	// The node knows no address of the restored cluster.
 	cluster.waitForAlert("access_locked", false)
 	cluster.waitForAlert("fleet_lease_expired", true)
+
+	cluster.stopService("node")
+	cluster.setNodeCoordinator(restoredHost)
+	cluster.startProcess("node", "nimbara-node run --data-dir node")
+	customer := cluster.newCustomer(cluster.keptKey, restoredHost)
+	devtest.WaitUntil(t, func(ctx context.Context) error {
+		_, err := customer.ListBuckets(ctx)
+		return err
+	})
 }
 
 // growAfterImage copies the data directory of the only coordinator, and then adds a second one.

@@ -41,6 +41,10 @@ func FuzzParsePieceIDs(f *testing.F) {
 	f.Add([]byte("0123456789abcdefg"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		pieces, err := parsePieceIDs(encoded, 16)
+		isValidSize := len(encoded)%piecelist.PieceIDSize == 0 && len(encoded) <= maxDamagedPieces*piecelist.PieceIDSize
+		if (err == nil) != isValidSize {
+			t.Fatalf("%d bytes returned %v, expected an error only for an invalid size", len(encoded), err)
+		}
 		if err != nil {
 			return
 		}
@@ -50,7 +54,7 @@ func FuzzParsePieceIDs(f *testing.F) {
 				expected = append(expected, piece)
 			}
 		}
-		if len(encoded)%piecelist.PieceIDSize != 0 || !slices.Equal(pieces, expected) {
+		if !slices.Equal(pieces, expected) {
 			t.Fatalf("%d bytes gave pieces %v, expected the valid ones, %v", len(encoded), pieces, expected)
 		}
 	})

@@ -58,18 +58,28 @@ func TestSettingsThatEndangerDataNeedConfirmation(t *testing.T) {
 func TestShortestValueOfEachDurationIsClassified(t *testing.T) {
 	reversibleNames := []string{
 		"accounting.deferred_pay_limit", "accounting.interval", "audit.escalated_interval", "audit.timeout",
-		"containment.overdue", "containment.retry_interval", "gc.interval", "node.offline_timeout",
+		"containment.overdue", "containment.retry_interval", "coordinator.replace_after", "gc.interval", "node.offline_timeout",
 		"repair.background_grace", "repair.offline_grace", "repair.slot_retention", "service.challenge_interval",
 		"service.interval", "service.response_timeout", "upload.commit_timeout",
 	}
+	shortValues := []string{"1s", "2s", "60s"}
 	snapshot := &Fleet{Members: make([]Member, 140), view: fleettest.NewEvenView(7, 20)}
 	for _, definition := range settings.ListDefinitions() {
-		change, err := snapshot.planSettings(map[string]string{definition.Name: "1s"}, nil)
-		if _, parseError := settings.ParseDuration(definition.Default); parseError != nil || err != nil {
+		// A default of "0" also parses as a duration, so only the setting's own parser identifies its type.
+		index := slices.IndexFunc(shortValues, func(value string) bool {
+			_, err := settings.Values{}.WithOverrides(map[string]string{definition.Name: value})
+			return err == nil
+		})
+		if _, err := settings.ParseDuration(definition.Default); err != nil || index < 0 && definition.Default == "0" {
 			continue
 		}
+		if index < 0 {
+			t.Fatalf("%s accepts none of %q, expected one", definition.Name, shortValues)
+		}
+		change, err := snapshot.planSettings(map[string]string{definition.Name: shortValues[index]}, nil)
+		testcheck.RequireNoError(t, err)
 		if isHarmless, err := change.IsHarmless(); err != nil || isHarmless != slices.Contains(reversibleNames, definition.Name) {
-			t.Errorf("%s=1s: harmless is %t with error %v, expected the opposite", definition.Name, isHarmless, err)
+			t.Errorf("%s=%s: harmless is %t with error %v, expected the opposite", definition.Name, shortValues[index], isHarmless, err)
 		}
 	}
 }
