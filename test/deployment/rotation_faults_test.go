@@ -219,11 +219,12 @@ func TestRotationsWithWrongFilesAnEmptyDiskAndAnOverride(t *testing.T) {
 	})
 	cluster.runCommand("nimbara admin webhook set https://localhost.invalid/events")
 	cluster.waitForSecrets(func(status admin.SecretsStatus) bool { return !status.HasOutdatedWebhook })
-	testcheck.RequireNoError(t, started.listBuckets(started.keptKey))
 	cluster.startProcess("node", "nimbara-node run --data-dir node")
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.checkFileContent("node/session.json", `"successor_authorities":\["[^"]+","[^"]+"\]`)
 	})
+	// Customers need the fleet lease, and so the node.
+	devtest.WaitUntil(t, func(context.Context) error { return started.listBuckets(started.keptKey) })
 
 	cluster.stopService("c")
 	newestKey := secrets.Rotations[1].MasterKey

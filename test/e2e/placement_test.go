@@ -144,7 +144,7 @@ func TestNewRegionsLowerNoHealthAndReceiveTheirShare(t *testing.T) {
 	isUnchanged := func(status admin.Status) bool { return status.Segments.Total == 20 && status.Segments.MinHealth == 80 }
 	waitForScannedStatus(t, cluster, "an unchanged health", isUnchanged)
 
-	applyAssignments(t, cluster, "placement.retained_caps=", "repair.background_threshold=74")
+	applyConfirmedAssignments(t, cluster, "placement.retained_caps=", "repair.background_threshold=74")
 	waitForScannedStatus(t, cluster, "the health under the lower cap", func(status admin.Status) bool {
 		return status.Segments.MinHealth < 70
 	})

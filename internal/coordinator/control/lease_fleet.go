@@ -30,10 +30,11 @@ func (module *incarnationModule) loadLeaseFleet(store kv.Reader) error {
 	return nil
 }
 
-// observeJoin precedes each new node. So a cluster has nodes and no record only if they joined below feature.Version5.
+// observeJoin precedes each new node, and records the first. So a cluster has nodes and no record only if they
+// joined below feature.Version5.
 func (module *incarnationModule) observeJoin(change *Change) {
 	if change.FeatureVersion >= feature.Version5 && change.state.counters.LastAlias == 0 {
-		module.storeLeaseFleet(change, &restorepb.LeaseFleet{})
+		module.storeLeaseFleet(change, &restorepb.LeaseFleet{LastAlias: 1, NodeCount: 1})
 	}
 }
 
