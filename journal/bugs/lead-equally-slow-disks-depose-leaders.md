@@ -15,4 +15,4 @@ disks at 2.2 s, groups had no leader for 8 to 14% of two minutes, and at 3 s for
 
 **Failed attempt.** Election timeouts that grow to 25 s instead of 6 s helped 3 replicas at delays of 3 and 4.5 s, but not those 5.
 
-**Test.** `TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow`.
+**Test.** `TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow`. `TestGroupsKeepLeadersWhileMostDisksAreSlow` shows the limit, and is expected to fail.

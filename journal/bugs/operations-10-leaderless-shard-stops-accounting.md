@@ -12,3 +12,4 @@ A model that tested the product found it. An account exceeded its quota for 95 i
 
 **Remaining.** A control leader that was elected after the shard's last report has none, and waits as before. Replicating each shard's report would multiply an interval's
 log entries by the shard count, and omitting the shard would underpay every node.
+`TestNewControlLeaderRecordsIntervalsWhileOneShardHasNoLeader` is expected to fail.

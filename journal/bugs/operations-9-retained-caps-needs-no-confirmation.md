@@ -7,3 +7,5 @@ A model that tested the product found it. An injured segment then showed full he
 **Fix.** Any change of that setting by an operator needs confirmation.
 
 **Test.** `TestSettingsThatEndangerDataNeedConfirmation`.
+
+**Remaining.** An audit rate or a repair bandwidth limit near zero needs no confirmation. `TestRatesThatAlmostStopAuditsOrRepairNeedConfirmation` is expected to fail.

@@ -1,0 +1,7 @@
+# linear-2: a gateway that starts with a wrong clock refuses valid signatures
+
+**Found by** a model that tested the product. Requests got `403 RequestTimeTooSkewed` instead of 503 for 6 s.
+
+**Cause.** The gateway takes its own clock for the cluster's until its first self-test.
+
+**Open.** No fix has been tried. `TestStartingGatewayWithAWrongClockBlamesNoValidSignature` is expected to fail.

@@ -1,0 +1,7 @@
+# payload-3: a failed read-ahead ends a download after the outage
+
+**Found by** a model that tested the product. A body ended after 38 of 60 MB, 14 s after another GET had returned the whole object.
+
+**Cause.** A window that is read ahead stores its error, and the reader returns that however old it is.
+
+**Open.** No fix has been tried. `TestDownloadOutlastsAnOutageThatOnlyItsReadAheadMet` is expected to fail.
