@@ -9,4 +9,4 @@ every delay was rejected, because segments that keep failing would then take the
 
 **Test.** `TestSuccessfulTrialEndsTheDelaysOfUrgentSegments` fails without the fix.
 
-**Cost.** While urgent segments keep failing, each shard has one more attempt in progress.
+**Cost.** While urgent segments keep failing, the trials take [up to a tenth of the limit](urgency-2-trial-retries-take-the-limit.md).

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,9 @@ const (
 	firstReportDelay = 2 * ranking.LeaseRenewInterval
 	// maintenanceInterval is the precision of lease expiry and of retry delays.
 	maintenanceInterval = 500 * time.Millisecond
+	// The trial retries of all shards get 1/trialRateDivisor of repair.bandwidth_limit, or of unlimitedRepairRate.
+	trialRateDivisor    = 10
+	unlimitedRepairRate = 1 << 30
 )
 
 // shardTerm is the state of one shard during one term of leadership.
@@ -80,7 +84,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		previous = view
 		now := time.Now()
 		repairQueue.Advance(now)
-		repairQueue.StartTrialRetry(schedule.NewRankBounds(view.Settings).UrgentEnd, now)
+		repairQueue.StartTrialRetry(schedule.NewRankBounds(view.Settings).UrgentEnd, service.getTrialRate(view.Settings), now)
 		term.traffic.expireLeases(now)
 		// Ticks are counted instead of time, because no lease can commit while this process is paused.
 		leaseAges := repairQueue.AgeLeases(maintenanceInterval, queue.AgingRules{
@@ -96,6 +100,12 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 			term.isReportStale.Store(true)
 		}
 	}
+}
+
+// getTrialRate returns the bytes per second of one shard's trial retries.
+func (service *Service) getTrialRate(values settings.Values) float64 {
+	limit := cmp.Or(settings.RepairBandwidthLimit.Get(values), unlimitedRepairRate)
+	return float64(limit) / float64(trialRateDivisor*service.config.Groups.GetShardCount())
 }
 
 // measureDemand returns the zero value unless an emergency would raise the bandwidth limit.

@@ -52,6 +52,7 @@ type Queue struct {
 	// salvageFailureCount is the number of failed urgent salvage attempts that no success has made up for.
 	salvageFailureCount int
 	trial               trialRetry
+	nextTrialAt         time.Time
 }
 
 // New returns an empty queue. now is any reading of the callers' monotonic clock.

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func TestDemotedSegmentsAreUrgentAgainOnceTheirHoldersReturn(t *testing.T) {
 	}
 
 	now = now.Add(minRetryDelay)
-	queue.StartTrialRetry(urgentEnd, now)
+	queue.StartTrialRetry(urgentEnd, math.Inf(1), now)
 	checkLease(t, queue, 100, allRepairs, now, salvages[0])
 	if load := queue.SumLoadBelow(urgentEnd); load.SegmentCount != 0 {
 		t.Errorf("the urgent load is %+v during the trial, expected none that starts an emergency", load)

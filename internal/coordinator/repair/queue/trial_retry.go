@@ -20,10 +20,13 @@ func (queue *Queue) isTrialRetry(segment ids.SegmentID) bool {
 }
 
 // StartTrialRetry ends the delay of the longest deferred segment below urgentEnd, unless the last trial is in progress.
-// That includes the demoted salvage attempts.
-func (queue *Queue) StartTrialRetry(urgentEnd ranking.Rank, now time.Time) {
+// That includes the demoted salvage attempts. Failing trials transfer at most bytesPerSecond, which must be positive.
+func (queue *Queue) StartTrialRetry(urgentEnd ranking.Rank, bytesPerSecond float64, now time.Time) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	if now.Before(queue.nextTrialAt) {
+		return
+	}
 	if _, found := queue.indexes[queue.trial.segment]; found && queue.trial.urgentEnd != 0 {
 		return
 	}
@@ -31,6 +34,8 @@ func (queue *Queue) StartTrialRetry(urgentEnd ranking.Rank, now time.Time) {
 		deferred := &queue.arena.entries[index]
 		if deferred.assessedRank < urgentEnd && now.Sub(queue.origin)-time.Duration(deferred.deferredAt) >= minRetryDelay {
 			queue.trial = trialRetry{segment: deferred.id, urgentEnd: urgentEnd}
+			seconds := min(float64(deferred.byteCount)/bytesPerSecond, maxRetryDelay.Seconds())
+			queue.nextTrialAt = now.Add(time.Duration(seconds * float64(time.Second)))
 			queue.updateEntry(index, queue.getItem(index), stateWaiting)
 			return
 		}
@@ -44,6 +49,7 @@ func (queue *Queue) completeTrialRetry(segment ids.SegmentID) {
 		return
 	}
 	queue.trial = trialRetry{}
+	queue.nextTrialAt = time.Time{}
 	for index := queue.deferred.head; index != 0; {
 		deferred := queue.arena.entries[index]
 		if deferred.assessedRank < trial.urgentEnd {

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -21,14 +22,32 @@ func TestSuccessfulTrialEndsTheDelaysOfUrgentSegments(t *testing.T) {
 	}
 
 	now = now.Add(minRetryDelay)
-	queue.StartTrialRetry(urgentEnd, now)
+	queue.StartTrialRetry(urgentEnd, math.Inf(1), now)
 	checkLease(t, queue, 100, allRepairs, now, items[0])
-	queue.StartTrialRetry(urgentEnd, now)
+	queue.StartTrialRetry(urgentEnd, math.Inf(1), now)
 	checkLease(t, queue, 101, allRepairs, now)
 	queue.Defer(100, items[0], now)
 
-	queue.StartTrialRetry(urgentEnd, now)
+	queue.StartTrialRetry(urgentEnd, math.Inf(1), now)
 	checkLease(t, queue, 102, allRepairs, now, items[1])
 	queue.RecordProgress(102, items[1].ID, true)
 	checkLease(t, queue, 103, allRepairs, now, items[0], items[2])
+}
+
+func TestFailingTrialsStayWithinTheirRate(t *testing.T) {
+	const urgentEnd, bytesPerSecond, duration = 41, 1, 1000 * time.Second
+	queue, item := New(10, origin), newItem(1, 30)
+	queue.Offer(item)
+	var byteCount uint32
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second {
+		now := origin.Add(elapsed)
+		queue.StartTrialRetry(urgentEnd, bytesPerSecond, now)
+		if len(queue.Lease(LeaseID(elapsed), allRepairs, now)) > 0 {
+			byteCount += item.ByteCount
+			queue.Defer(LeaseID(elapsed), item, now)
+		}
+	}
+	if expected := bytesPerSecond*uint32(duration.Seconds()) + item.ByteCount; byteCount != expected {
+		t.Errorf("the first attempt and the trials had %d bytes, expected %d", byteCount, expected)
+	}
 }
