@@ -13,3 +13,4 @@ Distrusting outages too would make each new date late by the length of the last 
 **Cost.** After slow clocks are corrected, a date that is written within the size of that correction applies late by that size.
 
 **Test.** `TestDateRuleThatIsWrittenWhileTheClocksAreAheadAwaitsItsDate`, `TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize`, `TestRepeatedDateDoesNotBecomeEarlier`.
+`TestClocksThatReturnWrongFromAnOutageAdvanceNoNewDate` shows the limit, and is expected to fail.

@@ -11,3 +11,5 @@ checks that every shard answers, and has no effect otherwise. Only a shard that 
 **Cost.** Setting a default takes a second round to all shards.
 
 **Tests.** `TestReportedDefaultRetentionHoldsDuringTheOutageOfAShard` and `TestCommonLockPromisesNoMoreThanEitherLock`.
+
+`TestReportedDefaultRetentionHoldsIfAShardFailsDuringItsChange` shows the remaining case, and is expected to fail.
