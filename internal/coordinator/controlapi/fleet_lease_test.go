@@ -82,10 +82,8 @@ func startClusterWithoutLease(t *testing.T) (f *fixture, key admin.Key, bucket u
 	key = f.createCustomer("owner")
 	bucket = f.createBucket(key, "photos", nil)
 	node, listener = f.joinNode()
-	testcheck.WaitUntil(t, "a heartbeat is accepted", func() bool {
-		_, err := node.sendHeartbeat(t, listener, 1)
-		return err == nil
-	})
+	// Writes are also refused before a heartbeat has reached the lease, so the refusal must follow an acceptance.
+	f.sendHeartbeatsUntilWritable(node, listener, key, bucket)
 	f.waitForRefusedWrites(key, bucket)
 	return f, key, bucket, node, listener
 }

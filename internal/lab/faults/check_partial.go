@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/nimbara/nimbara/client"
@@ -128,6 +129,21 @@ func (r *run) checkFirstWorkerRepairs(ctx context.Context, period string) {
 		return nil
 	})
 	r.report.expect(CheckPartialWorker, err == nil, "%s repaired nothing %s: %v", name, period, err)
+}
+
+// checkFirstWorkerReachesAllShards covers the shards of the fault's target, without which that worker still stores segments.
+func (r *run) checkFirstWorkerReachesAllShards(ctx context.Context, kind schedule.Kind) {
+	ctx, cancel := context.WithTimeout(ctx, r.options.HealTimeout)
+	defer cancel()
+	name := r.listNames(devcluster.RoleWorker)[0]
+	err := poll.WaitUntil(ctx, pollInterval, func() error {
+		page, err := r.environment.processes[name].FetchPage(ctx, "/metrics")
+		if !strings.Contains(page, "\nnimbara_worker_unreachable_shards 0\n") {
+			return errors.Join(err, errors.New("nimbara_worker_unreachable_shards is not 0"))
+		}
+		return nil
+	})
+	r.report.expect(CheckPartialWorker, err == nil, "%s cannot reach every shard after %s: %v", name, kind, err)
 }
 
 // checkModificationTimes covers the probes' objects, which are in every shard.

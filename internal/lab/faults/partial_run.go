@@ -81,6 +81,7 @@ func (r *run) injectPartialFault(ctx context.Context, kind schedule.Kind, random
 	}
 	if fault.cutsFirstWorker {
 		r.checkFirstWorkerRepairs(ctx, fmt.Sprint("after ", kind))
+		r.checkFirstWorkerReachesAllShards(ctx, kind)
 	}
 	// A restart ends the hold-down, which would grow with each fault.
 	return errors.Join(r.Terminate(targets.target), r.Start(targets.target), r.waitForRecovery(ctx, targets.target))

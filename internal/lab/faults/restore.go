@@ -26,6 +26,10 @@ import (
 // restoreStepDuration covers the offline timeout and a repair, or two garbage collection cycles.
 const restoreStepDuration = 9 * time.Second
 
+// expiredPurgeDuration covers the purge of an expired version's pieces under the run's initial gc.trash_retention.
+// After restoreStepDuration the nodes still have them under any retention.
+const expiredPurgeDuration = 3 * restoreStepDuration
+
 // runRestore restores a healed cluster. No customer writes between the backup and the loss
 // of the coordinators, so the history must stay linearizable although pieces move meanwhile.
 func (r *run) runRestore(ctx context.Context) error {
@@ -53,7 +57,7 @@ func (r *run) runRestore(ctx context.Context) error {
 		func() error { return r.Start(fault.Targets...) },
 		wait,
 		func() error { return r.expireVersion(ctx, expiringVersionID) },
-		wait,
+		func() error { return poll.SleepFor(ctx, expiredPurgeDuration) },
 		// A stalling cheater would cost reconciliation a minute of timeouts.
 		func() error { return r.killProcesses(r.schedule.Cheaters...) },
 		func() error { return r.killProcesses(coordinators...) },
