@@ -1370,10 +1370,12 @@ func (x *CompleteUpload) GetExpectedSize() uint64 {
 }
 
 type AbortUpload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UploadId []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// Unless it is 0, the upload must still have this UploadRow.expires_at, which each part changes.
+	ExpectedExpiresAt int64 `protobuf:"varint,2,opt,name=expected_expires_at,json=expectedExpiresAt,proto3" json:"expected_expires_at,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AbortUpload) Reset() {
@@ -1411,6 +1413,13 @@ func (x *AbortUpload) GetUploadId() []byte {
 		return x.UploadId
 	}
 	return nil
+}
+
+func (x *AbortUpload) GetExpectedExpiresAt() int64 {
+	if x != nil {
+		return x.ExpectedExpiresAt
+	}
+	return 0
 }
 
 type ChangeSegments struct {
@@ -2542,9 +2551,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"conditions\x18\x05 \x01(\v2\x1f.nimbara.metadata.v1.ConditionsR\n" +
 	"conditions\x12(\n" +
 	"\rexpected_size\x18\x06 \x01(\x04H\x00R\fexpectedSize\x88\x01\x01B\x10\n" +
-	"\x0e_expected_size\"*\n" +
+	"\x0e_expected_size\"Z\n" +
 	"\vAbortUpload\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\xce\x02\n" +
+	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12.\n" +
+	"\x13expected_expires_at\x18\x02 \x01(\x03R\x11expectedExpiresAt\"\xce\x02\n" +
 	"\x0eChangeSegments\x12D\n" +
 	"\bsegments\x18\x01 \x03(\v2(.nimbara.shard.v1.ChangeSegments.SegmentR\bsegments\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x1d\n" +

@@ -82,10 +82,13 @@ func (apply *applier) commitPart(mutation *shardpb.Mutation, commit *shardpb.Com
 	return result, writeRow(apply.store, partKey, &shardpb.PartRow{Part: part, Content: content.reference})
 }
 
-func (apply *applier) abortUpload(mutation *shardpb.Mutation, uploadID []byte) error {
-	rowKey, _, err := apply.readUpload(mutation, uploadID)
+func (apply *applier) abortUpload(mutation *shardpb.Mutation, abort *shardpb.AbortUpload) error {
+	rowKey, upload, err := apply.readUpload(mutation, abort.GetUploadId())
 	if err != nil {
 		return err
+	}
+	if expected := abort.GetExpectedExpiresAt(); expected != 0 && upload.GetExpiresAt() != expected {
+		return reject(shardpb.Rejection_REJECTION_PRECONDITION_FAILED, "upload expires at %d, expected %d", upload.GetExpiresAt(), expected)
 	}
 	return apply.deleteUpload(rowKey)
 }

@@ -88,7 +88,7 @@ func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result,
 	case *shardpb.Mutation_CompleteUpload:
 		return apply.completeUpload(mutation, operation.CompleteUpload)
 	case *shardpb.Mutation_AbortUpload:
-		return &shardpb.Result{}, apply.abortUpload(mutation, operation.AbortUpload.GetUploadId())
+		return &shardpb.Result{}, apply.abortUpload(mutation, operation.AbortUpload)
 	case *shardpb.Mutation_LockObject:
 		return apply.lockObject(mutation, operation.LockObject)
 	case *shardpb.Mutation_ExpireVersions:

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -95,6 +96,25 @@ func TestCompletionValidatesPartsAndHealth(t *testing.T) {
 		}
 	}
 	shard.expectMutation(shard.newPart("key", uploadID, 2, nil), objecterror.ErrUploadNotFound)
+}
+
+func TestConditionalAbortKeepsAnUploadWithALaterPart(t *testing.T) {
+	shard := newTestShard(t)
+	uploadID := shard.createUpload("key")
+	newAbort := func() *shardpb.Mutation {
+		abort := &shardpb.AbortUpload{UploadId: uploadID}
+		shard.expectError(ScanUnfinishedUploads(shard.CloneStore(), func(upload UnfinishedUpload) error {
+			abort.ExpectedExpiresAt = int64(upload.ExpiresAt)
+			return nil
+		}), nil)
+		return shard.newMutation("key", &shardpb.Mutation{Operation: &shardpb.Mutation_AbortUpload{AbortUpload: abort}})
+	}
+	staleAbort := newAbort()
+	shard.AdvanceTime(time.Millisecond)
+	shard.expectMutation(shard.newPart("key", uploadID, 1, &shardpb.NewContent{Record: shard.encodeRecord(1, 35)}), nil)
+	shard.expectMutation(staleAbort, objecterror.ErrPreconditionFailed)
+	shard.expectMutation(newAbort(), nil)
+	shard.expectMutation(shard.newCompletion("key", uploadID, 1), objecterror.ErrUploadNotFound)
 }
 
 func TestSealsAreOrderedByAttempt(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -67,28 +67,36 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 		if !request.Aborts || !isPermanentlyLost {
 			return nil
 		}
-		response.AbortedCount++
-		command := newAbortCommand(ids.ShardID(request.Shard), bucketID, upload, group.GetTime())
-		if _, err := metadata.Propose(ctx, group, command); !errors.Is(err, objecterror.ErrUploadNotFound) {
-			return err
+		_, err = metadata.Propose(ctx, group, newAbortCommand(group, ids.ShardID(request.Shard), bucketID, upload))
+		if errors.Is(err, objecterror.ErrPreconditionFailed) {
+			return nil // A part has arrived since the snapshot, and may have replaced the lost one.
 		}
-		return nil
+		response.AbortedCount++
+		if errors.Is(err, objecterror.ErrUploadNotFound) {
+			return nil
+		}
+		return err
 	})
 	return response, err
 }
 
-func newAbortCommand(shard ids.ShardID, bucket ids.BucketID, upload metadata.UnfinishedUpload, now clustertime.Time,
+func newAbortCommand(group replication.Group, shard ids.ShardID, bucket ids.BucketID, upload metadata.UnfinishedUpload,
 ) *shardpb.Command {
 	if upload.StreamID != nil {
 		abort := &shardpb.AbortStream{StreamId: upload.StreamID}
 		return &shardpb.Command{Command: &shardpb.Command_AbortStream{AbortStream: abort}}
 	}
+	abort := &shardpb.AbortUpload{UploadId: upload.UploadID}
+	if group.GetFeatureVersion() >= feature.Version5 {
+		abort.ExpectedExpiresAt = int64(upload.ExpiresAt)
+	}
+	now := group.GetTime()
 	id := ids.NewSegmentID(shard, now)
 	return &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: &shardpb.Mutation{
 		Id:        id[:],
 		Deadline:  int64(now.Add(abortTimeout)),
 		BucketId:  uint64(bucket),
 		Key:       upload.Key,
-		Operation: &shardpb.Mutation_AbortUpload{AbortUpload: &shardpb.AbortUpload{UploadId: upload.UploadID}},
+		Operation: &shardpb.Mutation_AbortUpload{AbortUpload: abort},
 	}}}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -49,9 +50,7 @@ func (segment *segmentOffers) selectAdoptions(defects map[heldPiece]defect, node
 		}
 	}
 	for _, alias := range unmatchedAliases {
-		if nodes.GetFacts(alias).IsHealthy() {
-			plan.replaceUnhealthyHolder(alias, nodes)
-		}
+		plan.replaceWorstHolder(alias, nodes)
 	}
 	return plan.adoptions
 }
@@ -74,12 +73,28 @@ func (plan *matching) augmentFrom(alias ids.NodeAlias, isVisited *[ids.TotalPiec
 	return false
 }
 
-func (plan *matching) replaceUnhealthyHolder(alias ids.NodeAlias, nodes *fleet.Table) {
-	for _, number := range plan.heldNumbers[alias] {
-		if !nodes.GetFacts(plan.segment.Slots[number].Alias).IsHealthy() {
-			plan.adoptPiece(alias, number)
-			return
-		}
+// rankHolder is higher for a node whose piece is more likely to stay usable.
+func rankHolder(facts fleet.Facts) int {
+	switch {
+	case facts.IsHealthy():
+		return 3
+	case facts.IsRetrievable():
+		return 2
+	case !facts.IsFinal():
+		return 1
+	default:
+		return 0
+	}
+}
+
+// replaceWorstHolder gives alias the slot of one of its pieces, if the holder of that has a lower rank.
+func (plan *matching) replaceWorstHolder(alias ids.NodeAlias, nodes *fleet.Table) {
+	getRank := func(number ids.PieceNumber) int { return rankHolder(nodes.GetFacts(plan.segment.Slots[number].Alias)) }
+	number := slices.MinFunc(plan.heldNumbers[alias], func(left, right ids.PieceNumber) int {
+		return cmp.Compare(getRank(left), getRank(right))
+	})
+	if getRank(number) < rankHolder(nodes.GetFacts(alias)) {
+		plan.adoptPiece(alias, number)
 	}
 }
 

@@ -49,3 +49,18 @@ func TestReturnedNodeOffersThePiecesThatWereMarkedUnread(t *testing.T) {
 		t.Errorf("the pieces of the nodes %v are listed again, expected that of node 1", holders)
 	}
 }
+
+func TestSlotGoesToTheBetterOfTwoHolders(t *testing.T) {
+	descendingFacts := []fleet.Facts{0, fleet.Exiting, fleet.Suspended, fleet.Disqualified}
+	for holderIndex, holderFacts := range descendingFacts {
+		for offerIndex, offerFacts := range descendingFacts {
+			nodes := new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1, Facts: holderFacts}, {Alias: 2, Facts: offerFacts}})
+			segment := segmentOffers{stored: newStoredSegment(t, record.Slot{Alias: 1})}
+			segment.addOffers(2, []ids.PieceNumber{0})
+			if adoptions := segment.selectAdoptions(nil, nodes); (len(adoptions) > 0) != (offerIndex < holderIndex) {
+				t.Errorf("the adoptions are %v for a holder with the facts %b and an offer with %b, expected one only of a better node",
+					adoptions, holderFacts, offerFacts)
+			}
+		}
+	}
+}

@@ -7,17 +7,23 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
-// clockReading is what the probes have shown of a peer's wall clock. It stays in use while the peer is unreachable.
-// Each field is zero while it is unknown.
+// maxLowerBoundAge exceeds the round trip of a probe on a congested link. An older reading confirms no time,
+// because the peer may have stopped with a wrong clock.
+const maxLowerBoundAge = 5 * time.Second
+
+// clockReading is what the probes have shown of a peer's wall clock. Its estimates stay in use while the peer is
+// unreachable. Each field is zero while it is unknown.
 type clockReading struct {
 	// estimate and majority, the clock on which the peer has found most members to agree, need a quick answer.
 	estimate, majority fitness.ClockOrigin
 	// lowerBound holds however slow the answer was.
 	lowerBound fitness.ClockOrigin
+	receivedAt time.Duration
 }
 
 func (reading *clockReading) recordReply(reply *pb.ProbeReply, now, roundTrip time.Duration) {
 	reading.lowerBound = fitness.NewClockOrigin(time.Unix(0, reply.WallUnixNanos), now)
+	reading.receivedAt = now
 	if roundTrip >= fitness.MaxClockSkew/2 {
 		return
 	}
@@ -53,7 +59,9 @@ func (n *Node) updateMajorityClock() {
 	for _, member := range names {
 		if probed := n.links[member]; probed != nil {
 			estimates = appendKnownClock(estimates, probed.clock.estimate)
-			lowerBounds = appendKnownClock(lowerBounds, probed.clock.lowerBound)
+			if n.environment.GetElapsed()-probed.clock.receivedAt <= maxLowerBoundAge {
+				lowerBounds = appendKnownClock(lowerBounds, probed.clock.lowerBound)
+			}
 			peerResults = appendKnownClock(peerResults, probed.clock.majority)
 		}
 	}

@@ -374,6 +374,24 @@ func TestRestartedMemberOfAMinorityWithWrongClocksConfirmsNoLaterTime(t *testing
 	})
 }
 
+func TestStoppedMemberWithAWrongClockConfirmsNoTime(t *testing.T) {
+	runFitnessScenario(t, 5, 5, func(s *simulation) {
+		skew := degradations["clock_skew"](s)
+		s.members[0].degradation = skew
+		s.advance(time.Second)
+		s.members[0].crash()
+		s.advance(adaptationTimeout)
+		s.members[1].degradation = skew
+		s.members[2].degradation = skew
+		s.advance(time.Second)
+		for _, p := range s.listProcesses() {
+			if lead := p.node.GetConfirmedClock().GetTime(p.GetElapsed()).Sub(s.getWallTime()); lead > time.Second {
+				failf("the confirmed time of %s is ahead by %s", p.member.name, lead)
+			}
+		}
+	})
+}
+
 func TestMemberWithAWrongClockKnowsTheTimeOfTheMajority(t *testing.T) {
 	runFitnessScenario(t, 3, 3, func(s *simulation) {
 		s.members[2].crash()
