@@ -31,7 +31,7 @@ func FormatHours(milliseconds *big.Int) string {
 // whose stored lines are not those that were billed.
 func (service *Service) ListCharges(ctx context.Context, account ids.AccountID) (charges []*controlpb.Charge, err error) {
 	err = service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) error {
-		periods, err := readPeriods(store)
+		periods, err := service.readDatedPeriods(store)
 		if err != nil {
 			return err
 		}

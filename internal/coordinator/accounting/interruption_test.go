@@ -8,6 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/securitypb"
@@ -75,6 +76,20 @@ func TestTimeBetweenARestoreAndTheResumptionIsPaid(t *testing.T) {
 	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{})
 	f.recordAfter(time.Hour)
 	f.requireMeteredTime(getNodeParty(1), 2*MillisecondsPerHour)
+}
+
+func TestResumedPeriodHasItsDateBeforeItsFirstInterval(t *testing.T) {
+	const outage = time.Hour
+	f := newFixture(t, 1, 0)
+	now := f.group.GetTime()
+	record := &controlpb.RecordWallTime{Since: int64(now), WallUnixNanos: int64(now.Add(outage))}
+	f.proposeCommand(&controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}})
+	f.restoreBackup()
+	f.resumeLedger(&ledgerpb.CloseInterruptedPeriodRequest{})
+	period, err := f.fetchPeriod(t.Context(), 0)
+	if expected := f.group.GetTime().Add(outage).Milliseconds(); err != nil || period.StartWallTime != expected {
+		t.Errorf("the open period is %v with the error %v, expected start_wall_time %d", period, err, expected)
+	}
 }
 
 func TestRestoreDuringAClosingIntervalSettlesEachNodeOnce(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,14 +27,28 @@ func (service *Service) ListPeriods(
 	return response, service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
 		view, _ := service.config.State.core.GetView()
 		response.IsPaused = settings.AccountingPaused.Get(view.Settings)
-		response.Periods, err = readPeriods(store)
+		response.Periods, err = service.readDatedPeriods(store)
 		return err
 	})
 }
 
-// readPeriod returns the period with number, or the open one for 0.
-func readPeriod(store kv.Reader, number uint64) (*ledgerpb.Period, error) {
+// readDatedPeriods is readPeriods with wall times for the period that a restore has opened, which has none until its
+// first interval. Its control times are behind the wall clock by all earlier outages.
+func (service *Service) readDatedPeriods(store kv.Reader) ([]*ledgerpb.Period, error) {
 	periods, err := readPeriods(store)
+	for _, period := range periods {
+		if period.EndWallTime == 0 && period.IntervalCount == 0 {
+			wallTime := service.config.State.core.ToWallTime(time.UnixMilli(period.StartTime).UnixNano())
+			period.StartWallTime = time.Unix(0, wallTime).UnixMilli()
+			period.EndWallTime = period.StartWallTime
+		}
+	}
+	return periods, err
+}
+
+// readPeriod returns the period with number, or the open one for 0.
+func (service *Service) readPeriod(store kv.Reader, number uint64) (*ledgerpb.Period, error) {
+	periods, err := service.readDatedPeriods(store)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +68,7 @@ func (service *Service) GetStatement(
 ) (*ledgerpb.GetStatementResponse, error) {
 	response := &ledgerpb.GetStatementResponse{}
 	return response, service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-		if response.Period, err = readPeriod(store, request.PeriodNumber); err != nil {
+		if response.Period, err = service.readPeriod(store, request.PeriodNumber); err != nil {
 			return err
 		}
 		if response.Period.IsSuperseded {
@@ -111,7 +126,7 @@ func (service *Service) previewSettlements(store kv.Reader, lines []*ledgerpb.Ge
 // fetchPeriod is readPeriod on a linearizable view.
 func (service *Service) fetchPeriod(ctx context.Context, number uint64) (period *ledgerpb.Period, err error) {
 	err = service.group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-		period, err = readPeriod(store, number)
+		period, err = service.readPeriod(store, number)
 		return err
 	})
 	return period, err

@@ -56,13 +56,26 @@ func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, nodes *fleet
 	if group.GetFeatureVersion() < feature.Version5 || expected.LastAlias == 0 || (isRecorded && recorded == expected) {
 		return
 	}
-	isFirstUsableFleet := recorded.LastAlias < ids.MinimumCommitPieces && expected.NodeCount >= ids.MinimumCommitPieces
-	if !hasLease && !isFirstUsableFleet {
+	if !hasLease && !isFirstUsableFleet(recorded, nodes) {
 		return
 	}
 	if _, err := control.Propose(ctx, group, control.TagIncarnation, restorepb.NewLeaseFleetCommand(expected)); err != nil {
 		leader.logger.Debug("the nodes of the fleet lease were not replicated", "error", err)
 	}
+}
+
+// isFirstUsableFleet reports whether nodes can store a segment, and recorded never could.
+func isFirstUsableFleet(recorded fleet.LeaseFleet, nodes *fleet.Table) bool {
+	if recorded.LastAlias >= ids.MinimumCommitPieces {
+		return false
+	}
+	reachableCount := 0
+	for node := range nodes.AllNodes() {
+		if node.Facts.IsReachable() && !node.Facts.IsFinal() {
+			reachableCount++
+		}
+	}
+	return reachableCount >= ids.MinimumCommitPieces
 }
 
 // fleetLease is this coordinator's copy of the termLease. It stops the answers of coordinators that a restore or an
