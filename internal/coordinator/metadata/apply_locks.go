@@ -116,10 +116,7 @@ func (writer *versionWriter) lockNewVersion(row *shardpb.ObjectRow) error {
 		return nil
 	}
 	change := &metadatapb.Lock{Retention: requested.GetRetention(), LegalHold: requested.GetLegalHold()}
-	// A retention that has ended during the upload must not displace the default.
-	hasEnded := writer.apply.featureVersion >= feature.Version5 && defaults.GetDefaultMode() != modeNone &&
-		checkRetentionDate(change.GetRetention(), writer.mutation.GetWallUnixNanos()) != nil
-	if change.GetRetention().GetMode() == modeNone || hasEnded {
+	if change.GetRetention().GetMode() == modeNone {
 		now := time.Unix(0, writer.mutation.GetWallUnixNanos()).UTC()
 		until := now.AddDate(int(defaults.GetDefaultYears()), 0, int(defaults.GetDefaultDays()))
 		change.Retention = &metadatapb.Retention{Mode: defaults.GetDefaultMode(), UntilUnixMillis: until.UnixMilli()}

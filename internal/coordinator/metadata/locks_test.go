@@ -275,7 +275,7 @@ func TestDefaultRetentionAppliesUnlessAWriteHasItsOwn(t *testing.T) {
 	shard.expectDeletion(plain, false, outcomeDeleted)
 }
 
-func TestPastRetentionIsRefusedOrYieldsToTheDefault(t *testing.T) {
+func TestRetentionIsRefusedOnlyIfItEndsBeforeTheUploadStarts(t *testing.T) {
 	shard := newLockShard(t)
 	shard.configuration.ObjectLock = &metadatapb.ObjectLock{DefaultMode: modeCompliance, DefaultDays: 30}
 	attributes := &metadatapb.Attributes{Lock: shard.newRetention(modeCompliance, -time.Second)}
@@ -285,7 +285,8 @@ func TestPastRetentionIsRefusedOrYieldsToTheDefault(t *testing.T) {
 
 	slowPut := shard.addContext(shard.newStartedPut("key", time.Duration(shard.wallTime.Add(-time.Minute).UnixNano())))
 	slowPut.GetCommitObject().Attributes = attributes
-	shard.expectDeletion(shard.expectMutation(slowPut, nil).GetObject().GetVersionId(), false, outcomeLocked)
+	// The version has its own retention, so the default must not lock it.
+	shard.expectDeletion(shard.expectMutation(slowPut, nil).GetObject().GetVersionId(), false, outcomeDeleted)
 }
 
 func TestUnknownBucketKeepsItsLockedVersions(t *testing.T) {
