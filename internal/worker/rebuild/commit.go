@@ -245,6 +245,9 @@ func (worker *Worker) sendCommits(
 		for ctx.Err() == nil {
 			response, err := worker.Coordinator.CommitResults(ctx, request)
 			lease.markRevoked(response.GetDeletedSegmentIds())
+			if err == nil {
+				committedSegmentsTotal.Add(float64(countFinalResults(request)))
+			}
 			if err == nil || ctx.Err() != nil {
 				break
 			}
@@ -259,4 +262,13 @@ func (worker *Worker) sendCommits(
 	if ctx.Err() != nil {
 		lease.batch.cancel()
 	}
+}
+
+func countFinalResults(request *repairpb.CommitResultsRequest) (resultCount int) {
+	for _, result := range request.Results {
+		if !result.IsPartial {
+			resultCount++
+		}
+	}
+	return resultCount
 }

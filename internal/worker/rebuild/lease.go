@@ -301,5 +301,6 @@ func (batch *batch) leaseJobs(workerContext context.Context, assignment *repairp
 		tasks[stored.GetID()] = jobs[index].task
 	}
 	worker.delivery.postEvent(func() { lease.unfinishedTasks = tasks })
+	leasedSegmentsTotal.Add(float64(len(jobs)))
 	return jobs, nil
 }

@@ -20,8 +20,10 @@ func (group *jobGroup) rebuildJobs(jobs []*job) {
 	if len(jobs) == 0 {
 		return
 	}
+	readSegmentsTotal.Add(float64(len(jobs)))
 	group.updatePlans(jobs)
 	group.worker.cores.forEachJob(jobs, group.isUrgent(), group.worker.rebuildJob)
+	rebuiltSegmentsTotal.Add(float64(len(jobs)))
 }
 
 func (worker *Worker) rebuildJob(job *job) {

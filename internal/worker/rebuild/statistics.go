@@ -49,6 +49,16 @@ var (
 		Name: "nimbara_worker_jobs_total",
 		Help: "Repairs and moves of one segment that have ended, by result.",
 	}, []string{"result"})
+	segmentsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "nimbara_worker_segments_total",
+		Help: "Segments that have completed each stage of a repair. One that needs a further read counts again.",
+	}, []string{"stage"})
+	leasedSegmentsTotal    = segmentsTotal.WithLabelValues("leased")
+	readSegmentsTotal      = segmentsTotal.WithLabelValues("read")
+	rebuiltSegmentsTotal   = segmentsTotal.WithLabelValues("rebuilt")
+	writtenSegmentsTotal   = segmentsTotal.WithLabelValues("written")
+	committedSegmentsTotal = segmentsTotal.WithLabelValues("committed")
+
 	bottleneckGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "nimbara_worker_bottleneck",
 		Help: "1 for the resource that limits the worker's repair rate, and 0 for the others.",

@@ -143,6 +143,7 @@ func (delivery *delivery) advanceTask(task *segmentTask) {
 	result := task.failure
 	if task.storedCount > 0 {
 		result = resultStored
+		writtenSegmentsTotal.Inc()
 	}
 	delivery.worker.statistics.addResult(result)
 	delivery.recordFitness(task)
