@@ -6,9 +6,14 @@ A model that reviewed the tests found it: `TestWipedNodeIsDisqualifiedAlthoughRe
 suspended between the write and the commit, the shard rejected the replacement, and the node proved the piece in the generation that had failed. A node could
 cause the same by withholding its receipt. A delay of 400 ms in each repair commit made the test fail in 2 of 4 runs.
 
-**Fix.** The shard stores the fact: from feature version 5, a lost slot whose holder was sent the piece gets a new generation, and stays lost. The coordinator derives that from
-each such replacement, and the worker reports the writes without a receipt. Only the lower half of the generations is used for it, so a node that refuses every write cannot exhaust them.
+**Fix.** The shard stores the fact: from feature version 5, a lost slot whose holder receives the piece gets a new generation, and stays lost. Only the lower half of the
+generations is used for it, so a node that refuses every write cannot exhaust them.
 
-**Test.** `TestLostSlotChangesGenerationOnceItsHolderWasSentThePiece`.
+The first fix reported the write afterwards, so a worker that crashed in between reported nothing. Now the worker commits the new generation first, and starts the write
+after the reply. Marking at the lease was rejected: most leases find another target, and an honest node whose disk returns could then not clear its failure.
 
-**Remaining.** A worker that crashes between such a write and its next commit reports nothing. The node cannot cause that, and must still pass its sample.
+**Tests.** `TestLostSlotChangesGenerationOnceItsHolderWasSentThePiece`, and `TestLostSlotChangesGenerationBeforeItsHolderIsSentThePiece` for the crash.
+
+**Cost.** Such a write waits for one more commit. Other writes make the same one comparison as before.
+
+**Remaining.** A worker of v0.4.0 reports only the writes that have a receipt, and only afterwards.

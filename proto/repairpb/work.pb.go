@@ -1082,7 +1082,7 @@ type SegmentResult struct {
 	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// Parallel to lost_slots, or empty: the first stripe of the range whose read failed.
 	LostFirstStripes []uint32 `protobuf:"varint,6,rep,packed,name=lost_first_stripes,json=lostFirstStripes,proto3" json:"lost_first_stripes,omitempty"`
-	// The lost slots whose pieces were sent to their holders, in the layout of lost_slots.
+	// The lost slots whose pieces will be sent to their holders after this commit, in the layout of lost_slots.
 	ResentSlots   []byte `protobuf:"bytes,7,opt,name=resent_slots,json=resentSlots,proto3" json:"resent_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1171,8 +1171,10 @@ type CommitResultsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The concatenated IDs of the request's segments that no longer exist.
 	DeletedSegmentIds []byte `protobuf:"bytes,1,opt,name=deleted_segment_ids,json=deletedSegmentIds,proto3" json:"deleted_segment_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether the shard has applied the resent_slots of the request. Below feature version 5 it ignores them.
+	HasMarkedResentSlots bool `protobuf:"varint,10,opt,name=has_marked_resent_slots,json=hasMarkedResentSlots,proto3" json:"has_marked_resent_slots,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CommitResultsResponse) Reset() {
@@ -1210,6 +1212,13 @@ func (x *CommitResultsResponse) GetDeletedSegmentIds() []byte {
 		return x.DeletedSegmentIds
 	}
 	return nil
+}
+
+func (x *CommitResultsResponse) GetHasMarkedResentSlots() bool {
+	if x != nil {
+		return x.HasMarkedResentSlots
+	}
+	return false
 }
 
 var File_repairpb_work_proto protoreflect.FileDescriptor
@@ -1323,9 +1332,11 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\n" +
 	"is_partial\x18\x05 \x01(\bR\tisPartial\x12,\n" +
 	"\x12lost_first_stripes\x18\x06 \x03(\rR\x10lostFirstStripes\x12!\n" +
-	"\fresent_slots\x18\a \x01(\fR\vresentSlots\"G\n" +
+	"\fresent_slots\x18\a \x01(\fR\vresentSlots\"~\n" +
 	"\x15CommitResultsResponse\x12.\n" +
-	"\x13deleted_segment_ids\x18\x01 \x01(\fR\x11deletedSegmentIds2\xa2\x02\n" +
+	"\x13deleted_segment_ids\x18\x01 \x01(\fR\x11deletedSegmentIds\x125\n" +
+	"\x17has_marked_resent_slots\x18\n" +
+	" \x01(\bR\x14hasMarkedResentSlots2\xa2\x02\n" +
 	"\x0fScheduleService\x12\\\n" +
 	"\vReportQueue\x12%.nimbara.repair.v1.ReportQueueRequest\x1a&.nimbara.repair.v1.ReportQueueResponse\x12V\n" +
 	"\tPlanBatch\x12#.nimbara.repair.v1.PlanBatchRequest\x1a$.nimbara.repair.v1.PlanBatchResponse\x12Y\n" +

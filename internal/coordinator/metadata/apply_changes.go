@@ -172,8 +172,7 @@ func (editor *slotEditor) markResent(reference SlotRef) SlotOutcome {
 	switch {
 	case !slot.Lost || reference != NewSlotRef(editor.segment, reference.Number):
 		return SlotChanged
-	case slot.Generation >= record.MaxGeneration/2:
-		// A holder that refuses every write must not make its slot irreplaceable.
+	case slot.Generation >= record.MaxResentGeneration:
 		return SlotGenerationExhausted
 	default:
 		slot.Generation++

@@ -211,7 +211,8 @@ func (entry *commitEntry) verifyResult(
 	return change, nil
 }
 
-// listResentSlots returns the slots of result whose holders were sent their own pieces, with or without a receipt.
+// listResentSlots returns the slots of result whose holders receive their own pieces. A worker of v0.4.0
+// lists none in advance, so its replacements count too.
 func (entry *commitEntry) listResentSlots(result *repairpb.SegmentResult) (resent []metadata.SlotRef, err error) {
 	slots, err := workwire.ParseSlots(nil, result.ResentSlots)
 	if err != nil {
@@ -225,6 +226,7 @@ func (entry *commitEntry) listResentSlots(result *repairpb.SegmentResult) (resen
 	if len(slots) == 0 || entry.shard.group.GetFeatureVersion() < feature.Version5 {
 		return nil, nil
 	}
+	entry.response.HasMarkedResentSlots = true
 	for _, slot := range slots {
 		resent = append(resent, convertSlot(slot))
 	}

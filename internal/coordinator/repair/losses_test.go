@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -75,10 +76,10 @@ func TestWrongRangeIsReportedBeforeItsPieceIsStoredAgain(t *testing.T) {
 
 // A proof clears an audit failure only in the generation that has failed.
 func TestLostSlotChangesGenerationOnceItsHolderWasSentThePiece(t *testing.T) {
-	const holderCount = 35
 	for name, preventReplacement := range map[string]func(*testCluster){
 		"suspension before the commit": func(cluster *testCluster) {
 			cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
+				request.Results[0].ResentSlots = nil // As from a worker of v0.4.0.
 				if cluster.nodes[1].PutCount.Load() > 0 {
 					cluster.setFacts(1, fleet.Suspended)
 					view, _ := cluster.GetView()
@@ -90,22 +91,60 @@ func TestLostSlotChangesGenerationOnceItsHolderWasSentThePiece(t *testing.T) {
 		"no receipt": func(cluster *testCluster) { cluster.setBehavior(1, 1, piecetest.Failing) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, holderCount, 0)
-			cluster.addSegments(1, 1000, holderCount)
-			stored := cluster.readSegment(cluster.uploads[0].id)
-			number, _ := stored.FindSlot(1)
-			loss := metadata.SegmentChange{Segment: stored.ID, MarkLost: []metadata.SlotRef{metadata.NewSlotRef(stored, number)}}
-			group := cluster.groups.GetGroup(stored.ID.Shard().Group())
-			_, err := metadata.ChangeSegments(t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{loss}})
-			testcheck.RequireNoError(t, err)
+			cluster, id, number := startClusterWithLostSlot(t)
 			preventReplacement(cluster)
 			cluster.startWorker()
 			cluster.waitUntil("a new generation", func(totals) bool {
-				return cluster.readSegment(stored.ID).Slots[number].Generation > 0
+				return cluster.readSegment(id).Slots[number].Generation > 0
 			})
-			if slot := cluster.readSegment(stored.ID).Slots[number]; !slot.Lost || slot.Alias != 1 {
+			if slot := cluster.readSegment(id).Slots[number]; !slot.Lost || slot.Alias != 1 {
 				t.Fatalf("slot is %+v, expected a lost one of node 1", slot)
 			}
 		})
 	}
+}
+
+// The worker's commits end with its first write, as in a crash.
+func TestLostSlotChangesGenerationBeforeItsHolderIsSentThePiece(t *testing.T) {
+	cluster, id, number := startClusterWithLostSlot(t)
+	cluster.setCommitHook(func(ctx context.Context, _ *repairpb.CommitResultsRequest) error {
+		if cluster.nodes[1].PutCount.Load() > 0 {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	})
+	stopWorker := cluster.startWorker()
+	cluster.waitUntil("a write to the holder", func(totals) bool { return cluster.nodes[1].PutCount.Load() > 0 })
+	stopWorker()
+	if slot, expected := cluster.readSegment(id).Slots[number], (record.Slot{Alias: 1, Lost: true, Generation: 1}); slot != expected {
+		t.Fatalf("slot is %+v, expected %+v", slot, expected)
+	}
+}
+
+// Below feature.Version5, a shard ignores the slots that a worker lists in advance.
+func TestLostPieceIsStoredOnItsHolderIfTheShardIgnoresResentSlots(t *testing.T) {
+	cluster, id, number := startClusterWithLostSlot(t)
+	cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
+		request.Results[0].ResentSlots = nil
+		return nil
+	})
+	cluster.startWorker()
+	cluster.waitUntil("the piece is stored again", func(totals) bool { return !cluster.readSegment(id).Slots[number].Lost })
+	if putCount := cluster.nodes[1].PutCount.Load(); putCount != 1 {
+		t.Fatalf("the holder has received %d writes, expected 1", putCount)
+	}
+}
+
+// startClusterWithLostSlot returns a fleet without spare nodes, and the slot of node 1 in its only segment.
+func startClusterWithLostSlot(t *testing.T) (*testCluster, ids.SegmentID, ids.PieceNumber) {
+	const holderCount = 35
+	cluster := startCluster(t, holderCount, 0)
+	cluster.addSegments(1, 1000, holderCount)
+	stored := cluster.readSegment(cluster.uploads[0].id)
+	number, _ := stored.FindSlot(1)
+	loss := metadata.SegmentChange{Segment: stored.ID, MarkLost: []metadata.SlotRef{metadata.NewSlotRef(stored, number)}}
+	group := cluster.groups.GetGroup(stored.ID.Shard().Group())
+	_, err := metadata.ChangeSegments(t.Context(), group, metadata.ChangeBatch{Segments: []metadata.SegmentChange{loss}})
+	testcheck.RequireNoError(t, err)
+	return cluster, stored.ID, number
 }

@@ -26,6 +26,9 @@ const (
 	// never replaced again, so a generation cannot wrap to a value that a stale
 	// writer expects.
 	MaxGeneration Generation = 1<<generationBits - 1
+	// MaxResentGeneration is the last that a lost slot reaches without a replacement. A holder that
+	// refuses every write must not make its slot irreplaceable.
+	MaxResentGeneration = MaxGeneration / 2
 	// MaxWrappedKeySize is the limit of Segment.WrappedKey in bytes.
 	MaxWrappedKeySize = 255
 )

@@ -34,6 +34,9 @@ type commitKey struct {
 	isRepair       bool
 }
 
+// commitOutcome covers all requests of one commit.
+type commitOutcome struct{ hasFailed, hasMarkedResentSlots bool }
+
 func (delivery *delivery) recordReceipt(write *pieceWrite) {
 	task := write.piece.task
 	receipts := &task.receipts
@@ -63,31 +66,6 @@ func (delivery *delivery) recordReceipt(write *pieceWrite) {
 	if task.isUrgent && task.health == task.lease.urgentThreshold {
 		delivery.scheduleCommit(task, flushInterval) // This receipt ends the urgency.
 	}
-}
-
-// recordResentSlot precedes each write of piece. The holder can keep the piece without a receipt, and then prove it.
-func (task *segmentTask) recordResentSlot(piece *piece) {
-	if slot := task.getExpectedSlot(piece.number); slot.Alias == piece.target.Alias && !slices.Contains(task.resentSlots, slot) {
-		task.resentSlots = append(task.resentSlots, slot)
-	}
-}
-
-// takeResentSlots encodes the resent slots that no receipt of their holder can follow. The shard gives each
-// a new generation, which a later replacement must name.
-func (task *segmentTask) takeResentSlots(isPartial bool) (encoded []byte) {
-	var remaining []workwire.Slot
-	for _, slot := range task.resentSlots {
-		if isPartial && !slices.Contains(task.failedTargets, slot.Alias) {
-			remaining = append(remaining, slot)
-			continue
-		}
-		encoded = workwire.AppendSlot(encoded, slot)
-		if task.getExpectedSlot(slot.Number) == slot {
-			task.slots[slot.Number].Generation++
-		}
-	}
-	task.resentSlots = remaining
-	return encoded
 }
 
 // getPacedDelay returns the time for which the background rate delays the writes that could share a commit with task.
@@ -158,13 +136,14 @@ func (delivery *delivery) commitIfDue(lease *lease) {
 	lease.isCommitting = true
 	requests := delivery.buildCommitRequests(lease, committedTasks)
 	delivery.worker.goroutines.Go(func() {
-		delivery.worker.sendCommits(delivery.ctx, lease, requests)
-		delivery.postEvent(func() { delivery.handleEndedCommit(lease) })
+		outcome := delivery.worker.sendCommits(delivery.ctx, lease, requests)
+		delivery.postEvent(func() { delivery.handleEndedCommit(lease, outcome) })
 	})
 }
 
-func (delivery *delivery) handleEndedCommit(lease *lease) {
+func (delivery *delivery) handleEndedCommit(lease *lease, outcome commitOutcome) {
 	lease.isCommitting = false
+	delivery.releaseResentPieces(lease, outcome)
 	if len(lease.uncommittedTasks) > 0 {
 		delivery.commitIfDue(lease)
 		return
@@ -218,7 +197,7 @@ func (delivery *delivery) buildCommitRequests(
 			delivery.scheduleCommit(task, 0)
 		}
 		result.IsPartial = !task.isFinished || hasFurtherReceipts
-		result.ResentSlots = task.takeResentSlots(result.IsPartial)
+		result.ResentSlots = task.takeResentSlots()
 		result.IsInconsistent = !result.IsPartial && task.failure == resultInconsistent
 		lease.isCommitted[task.indexInLease].Store(!result.IsPartial)
 		if requests[key] == nil {
@@ -238,7 +217,7 @@ func (delivery *delivery) buildCommitRequests(
 // sendCommits retries until the receipts have expired. It then abandons the batch, whose segments are leased again.
 func (worker *Worker) sendCommits(
 	ctx context.Context, lease *lease, requests map[commitKey]*repairpb.CommitResultsRequest,
-) {
+) (outcome commitOutcome) {
 	ctx, cancel := context.WithTimeout(ctx, lease.commitWindow)
 	defer cancel()
 	for _, request := range requests {
@@ -247,6 +226,7 @@ func (worker *Worker) sendCommits(
 			lease.markRevoked(response.GetDeletedSegmentIds())
 			if err == nil {
 				committedSegmentsTotal.Add(float64(countFinalResults(request)))
+				outcome.hasMarkedResentSlots = outcome.hasMarkedResentSlots || response.GetHasMarkedResentSlots()
 			}
 			if err == nil || ctx.Err() != nil {
 				break
@@ -259,9 +239,11 @@ func (worker *Worker) sendCommits(
 			_ = poll.SleepFor(ctx, partialCommitDelay) // The loop checks ctx.
 		}
 	}
-	if ctx.Err() != nil {
+	outcome.hasFailed = ctx.Err() != nil
+	if outcome.hasFailed {
 		lease.batch.cancel()
 	}
+	return outcome
 }
 
 func countFinalResults(request *repairpb.CommitResultsRequest) (resultCount int) {

@@ -71,6 +71,8 @@ type lease struct {
 	uncommittedTasks []*segmentTask
 	// isCommitting orders the commits. A final result that overtook a partial one would have its segment leased again.
 	isCommitting bool
+	// resentPieces are in resendMarking, and wait for the commit in progress.
+	resentPieces []*piece
 }
 
 // getCommitDeadline returns the deadline of a write that starts at now, which leaves it at least commitWindow/2. A

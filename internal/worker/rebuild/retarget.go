@@ -48,6 +48,8 @@ func (delivery *delivery) enqueuePieces(task *segmentTask) {
 		case piece.needsTarget() || piece.writeCount >= maxWritesPerPiece:
 			piece.target = nil
 			unplacedCount++
+		case piece.needsResendMark():
+			delivery.requestResendMark(piece)
 		default:
 			delivery.queue.addPiece(piece, task.getQueueKey(delivery.threshold), delivery.now)
 		}

@@ -87,8 +87,8 @@ type segmentTask struct {
 	olderReceipts []receiptList
 	// losses have not been committed.
 	losses []foundLoss
-	// resentSlots are the lost slots whose pieces have been sent to their holders, until a commit reports them.
-	resentSlots []workwire.Slot
+	// resentPieces are in resendMarking, and wait for the next commit.
+	resentPieces []*piece
 	// hasCommittedPiece is set once a commit has included a receipt.
 	hasCommittedPiece bool
 
@@ -152,7 +152,8 @@ type piece struct {
 	// isSpooling is set while another goroutine writes blocks to the spool.
 	isSpooling bool
 	// hasEnded is set once the piece is stored or dropped.
-	hasEnded bool
+	hasEnded    bool
+	resendState resendState
 	// memoryUse is the element of delivery.memoryBytes that counts the piece.
 	memoryUse memoryUse
 	path      [merkle.PathSize]byte

@@ -198,7 +198,6 @@ func (delivery *delivery) startCall(target *targetQueue) {
 			clear(piece.inlineWrites[:])
 		}
 		piece.writeCount++
-		piece.task.recordResentSlot(piece)
 		delivery.updateMemoryUse(piece)
 		if piece.blocks == nil {
 			spooledWrites = append(spooledWrites, write)

@@ -60,9 +60,6 @@ func (delivery *delivery) retryPiece(write *pieceWrite) {
 		piece.writeCount--
 	} else {
 		task.failedTargets = append(task.failedTargets, write.Node.Alias)
-		if task.slots[piece.number].Alias == write.Node.Alias {
-			delivery.scheduleCommit(task, 0) // The piece may wait long for another target.
-		}
 	}
 	if isUnanswered(write.Outcome, write.Err) {
 		task.failure = resultUnanswered
