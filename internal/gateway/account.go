@@ -20,14 +20,19 @@ import (
 // accountParameter selects the calls of customers who reach only the gateway. They are not part of S3.
 const accountParameter = "nimbara"
 
+const (
+	operationListKeys  = "nimbara_ListKeys"
+	operationRevokeKey = "nimbara_RevokeKey"
+)
+
 type accountCall struct{ method, name string }
 
 var accountRoutes = map[accountCall]route{
 	{http.MethodGet, "usage"}:       {accountParameter, "nimbara_GetUsage", newJSONHandler((*request).getUsage)},
-	{http.MethodGet, "keys"}:        {accountParameter, "nimbara_ListKeys", newJSONHandler((*request).listKeys)},
+	{http.MethodGet, "keys"}:        {accountParameter, operationListKeys, newJSONHandler((*request).listKeys)},
 	{http.MethodPost, "create-key"}: {accountParameter, "nimbara_CreateKey", newJSONHandler((*request).createKey)},
 	{http.MethodPost, "rotate-key"}: {accountParameter, "nimbara_RotateKey", newJSONHandler((*request).rotateKey)},
-	{http.MethodPost, "revoke-key"}: {accountParameter, "nimbara_RevokeKey", newJSONHandler((*request).revokeKey)},
+	{http.MethodPost, "revoke-key"}: {accountParameter, operationRevokeKey, newJSONHandler((*request).revokeKey)},
 }
 
 func findAccountRoute(request *fasthttp.Request) (route, error) {
@@ -159,9 +164,14 @@ func (request *request) rotateKey() (any, error) {
 	return request.getClient().RotateKey(request.ctx, document.AccessKey, grace)
 }
 
+func (request *request) parseRevocation() (document keyReference, err error) {
+	err = decodeJSON(request.http.Request.Body(), &document)
+	return document, err
+}
+
 func (request *request) revokeKey() (any, error) {
-	var document keyReference
-	if err := decodeJSON(request.http.Request.Body(), &document); err != nil {
+	document, err := request.parseRevocation()
+	if err != nil {
 		return nil, err
 	}
 	return document, request.getClient().RevokeKey(request.ctx, document.AccessKey)

@@ -54,7 +54,7 @@ var bucketListings = []string{
 }
 
 // admitAccount runs after authentication and before an operation. It charges the request
-// to its account's share of the connections and the permits.
+// to its account's share of the connections and the permits, unless it has a keyCallSlot.
 func (request *request) admitAccount() (err error) {
 	// This context is separate from the request's, whose first grant is to be that of memory.
 	accountID := uint64(request.account.UserID)
@@ -62,6 +62,9 @@ func (request *request) admitAccount() (err error) {
 	request.ctx = admission.WithOperation(fairshare.WithAccount(request.ctx, accountID))
 
 	getClientConnection(request.http).owner = connectionOwner{accountID: accountID}
+	if request.tryReserveKeyCall() {
+		return nil
+	}
 	connection := request.filter.busyConnections.TryAcquire(admissionContext, 1)
 	if connection == nil {
 		overloadCounter.Inc()

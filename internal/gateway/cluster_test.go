@@ -144,6 +144,7 @@ func TestGateway(t *testing.T) {
 	t.Run("RefusedCopyHasAnErrorStatus", func(t *testing.T) { testRefusedCopyHasAnErrorStatus(t, cluster) })
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
 	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })
+	t.Run("StalledUploadsBlockNoRevocation", func(t *testing.T) { testStalledUploadsBlockNoRevocation(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("IdleConnectionsBlockNoAccount", func(t *testing.T) { testIdleConnectionsBlockNoAccount(t, cluster) })
 	t.Run("ExcessConnectionBlocksNoOther", func(t *testing.T) { testSilentExcessConnectionBlocksNoOther(t, cluster) })

@@ -10,9 +10,11 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
+	"github.com/nimbara/nimbara/internal/model/accesskey"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -56,6 +58,26 @@ func testStalledAccountLeavesCapacityForAnother(t *testing.T, cluster *devtest.C
 		}
 		return nil
 	})
+}
+
+func testStalledUploadsBlockNoRevocation(t *testing.T, cluster *devtest.Cluster) {
+	const maxConnections, accountShare = 64, 48
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		config.MaxConnections = maxConnections
+		config.StallTimeout = time.Hour
+	}))
+	_, err := cluster.Admin.CreateAccount(t.Context(), *f.bucket, admin.AccountLimits{})
+	testcheck.RequireNoError(t, err)
+	owner := f.withNewKey(t, *f.bucket, admin.KeyScope{Permissions: accesskey.ListPermissionNames()}).withNewBucket(t)
+	leakedKey := decodeAccountCall[client.Key](t, owner, "create-key", `{"permissions": ["write"]}`)
+	thief := owner.withCreatedKey(leakedKey)
+	for range accountShare {
+		checkEqual(t, "interim status", readStatus(t, thief.sendExpectation(t, []byte("content"))), http.StatusContinue)
+	}
+	owner.checkGetError(t, "object", s3.GetObjectInput{}, "SlowDown")
+
+	checkEqual(t, "number of keys", len(decodeAccountCall[[]client.Key](t, owner, "keys", "")), 2)
+	decodeAccountCall[client.Key](t, owner, "revoke-key", fmt.Sprintf(`{"access_key": %q}`, leakedKey.AccessKey))
 }
 
 // The connections are twice the limit. After an overload, a client's pool has used ones and unused ones.

@@ -39,6 +39,7 @@ type requestFilter struct {
 	// busyConnections counts the connections that have an authenticated request in progress.
 	busyConnections *fairshare.Semaphore
 	idleConnections *idleConnections
+	keyCalls        *keyCallReservations
 	// selectGate chooses the gate of a request.
 	gate, configurationGate, deletionGate *overload.Gate
 	logger                                *slog.Logger
@@ -65,6 +66,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 		responseMemory:    newResponseMemory(runtimeLimit),
 		busyConnections:   fairshare.NewSemaphore(int64(settings.MaxConnections)),
 		idleConnections:   newIdleConnections(),
+		keyCalls:          newKeyCallReservations(settings.MaxConnections),
 		gate:              newGate(settings.MaxActiveRequests),
 		configurationGate: newMemoryGate(runtimeLimit, memoryPerConfiguration),
 		deletionGate:      newMemoryGate(runtimeLimit, memoryPerShardDeletion),

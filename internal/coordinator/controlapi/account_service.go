@@ -22,6 +22,9 @@ const maxKeyOperationSize = 16 << 10
 var (
 	keyChangeLimit   = rateLimit{perSecond: 10, burst: 100}
 	accountReadLimit = rateLimit{perSecond: 20, burst: 100}
+	// keyReadLimit applies beyond accountReadLimit, which a leaked key can use up. control.MaxCustomerKeys keys
+	// together double that rate.
+	keyReadLimit = rateLimit{perSecond: 0.02, burst: 3}
 )
 
 // keyChangeSource selects the token bucket of a change. A revocation that will take effect has the bucket of its
@@ -34,8 +37,9 @@ type keyChangeSource struct {
 type accountService struct {
 	controlpb.UnimplementedAccountsServer
 	*Server
-	changeRates keyedLimiter[keyChangeSource]
-	readRates   keyedLimiter[uint64]
+	changeRates  keyedLimiter[keyChangeSource]
+	readRates    keyedLimiter[uint64]
+	keyReadRates keyedLimiter[string]
 }
 
 func (service *accountService) ChangeKey(
@@ -165,7 +169,8 @@ func (service *accountService) authenticateReader(ctx context.Context, permissio
 	if err == nil {
 		err = identity.CheckPermission(permission)
 	}
-	if err == nil && !service.readRates.takeToken(identity.Account.Id, accountReadLimit) {
+	if err == nil && !service.readRates.takeToken(identity.Account.Id, accountReadLimit) &&
+		!service.keyReadRates.takeToken(identity.Key.Id, keyReadLimit) {
 		err = fmt.Errorf("an account may read its keys and usage %v times a second: %w",
 			accountReadLimit.perSecond, controlerror.ErrRateLimited)
 	}

@@ -155,6 +155,34 @@ func TestKeyAndAccountLifeCycle(t *testing.T) {
 	expectError(t, "GetCredential", err, rpcerror.ErrUnauthenticated)
 }
 
+func TestLeakedKeyCannotBlockTheListingOfKeys(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	f.createCustomer("acme")
+	createManager := func() admin.Key {
+		return controltest.Must(f.operator.CreateKey(t.Context(), "acme", admin.KeyScope{Permissions: []string{"manage-keys"}}))
+	}
+	accounts := controlpb.NewAccountsClient(f.Connect(f.Leader, nil))
+	listKeys := func(key admin.Key) error {
+		_, err := accounts.ListKeys(f.newContext(key), &controlpb.ListKeysRequest{})
+		return rpcerror.FromStatus(err)
+	}
+	leakedKey := createManager()
+	for range 5 {
+		ownerKey := createManager()
+		testcheck.WaitUntil(t, "the leaked key is rate limited", func() bool {
+			// The calls are concurrent, because sequential ones stay below the rate limit on a loaded machine.
+			failures := make([]error, 32)
+			var calls sync.WaitGroup
+			for index := range failures {
+				calls.Go(func() { failures[index] = listKeys(leakedKey) })
+			}
+			calls.Wait()
+			return errors.Is(errors.Join(failures...), controlerror.ErrRateLimited)
+		})
+		testcheck.RequireNoError(t, listKeys(ownerKey))
+	}
+}
+
 func TestListingOfAllShardsFitsALowerRateLimit(t *testing.T) {
 	f := newFixture(t, controltest.Options{})
 	bucket := f.createBucket(f.createCustomer("acme"), "photos", nil)
