@@ -1,10 +1,12 @@
 package worker
 
 import (
+	"context"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
 	"github.com/nimbara/nimbara/internal/model/config"
 )
@@ -16,6 +18,8 @@ const (
 	runtimeOverhead = 256 << 20
 	// maxSpoolCapacity holds one piece of each of 15,000 segments of the largest size.
 	maxSpoolCapacity = 32 << 30
+	// With minResidentConnections, the first batches of small segments fill the default budget.
+	minResidentConnections = 4096
 )
 
 // getMemoryBudget returns the bytes of pieces that the worker may hold.
@@ -30,6 +34,21 @@ func getMemoryBudget(settings *config.Worker) (int64, error) {
 // getDefaultMemoryBudget leaves half of availableMemory to runtimeOverhead and the node connections.
 func getDefaultMemoryBudget(availableMemory int64) int64 {
 	return min(max(availableMemory/2, config.MinWorkerMemoryBudget), maxDefaultMemoryBudget)
+}
+
+// prepareHeap makes the heap resident once the worker has connected to a wide fleet. The first use of that memory would
+// otherwise take seconds at the start of a repair. It omits a budget that the machine may lack.
+func prepareHeap(ctx context.Context, memoryBudget int64, getConnectionCount func() int) {
+	availableMemory, err := processlimit.GetAvailableMemory()
+	if err != nil || memoryBudget > availableMemory/2 {
+		return
+	}
+	for getConnectionCount() < minResidentConnections {
+		if poll.SleepFor(ctx, warmInterval) != nil {
+			return
+		}
+	}
+	processlimit.MakeHeapResident(ctx, memoryBudget+runtimeOverhead)
 }
 
 // getSpoolCapacity leaves half of the free space of directory to other programs.

@@ -135,6 +135,10 @@ func RunWithPool(
 		return nil
 	})
 	group.Go(func() error {
+		prepareHeap(ctx, memoryBudget, pool.GetConnectionCount)
+		return nil
+	})
+	group.Go(func() error {
 		poll.RunNowAndAtEachTick(ctx, warmInterval, func() {
 			_ = pool.WarmConnections(
 				ctx, repairWorker.ListPreferredSources(), warmDialsPerSecond, nil,
