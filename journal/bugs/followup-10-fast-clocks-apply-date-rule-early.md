@@ -4,13 +4,16 @@ A model that tested the product found it, with every clock 30 days ahead and a d
 
 **Cause.** The date was converted to control time by the present wall clock, so both of its conditions had the same error.
 
-**Fix.** From feature version 5, the control group records whether the wall clock stepped while the control time ran. The conversion leaves out a step
-forward until the clocks have kept it for as long as its size. A date that the bucket already had does not become earlier.
+**Fix.** The conversion leaves out each increase of the difference between the wall clock and the control time, until the clocks have kept it for as long as
+its size. A date that the bucket already had does not become earlier.
 
-**Limit.** Clocks that come back wrong from an outage of the control group look like a longer outage, so a new date that is written then follows them.
-Distrusting outages too would make each new date late by the length of the last outage.
+**First attempt.** It distrusted only the steps that a running coordinator saw. Clocks that return wrong from a restart leave the same record as an outage,
+and were trusted. Now both are distrusted, so the control group no longer records which one it was.
 
-**Cost.** After slow clocks are corrected, a date that is written within the size of that correction applies late by that size.
+**Cost.** A date that is written after an outage, or a correction of slow clocks, and within its size, applies late by that size.
 
-**Test.** `TestDateRuleThatIsWrittenWhileTheClocksAreAheadAwaitsItsDate`, `TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize`, `TestRepeatedDateDoesNotBecomeEarlier`.
-`TestClocksThatReturnWrongFromAnOutageAdvanceNoNewDate` shows the limit, and is expected to fail.
+**Limit.** Clocks that stay ahead for longer than their error are trusted. Their record equals that of right clocks after an outage, so never trusting them
+would make every date late by all the downtime of the cluster's life.
+
+**Test.** `TestDateRuleThatIsWrittenWhileTheClocksAreAheadAwaitsItsDate`, `TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize`, `TestRepeatedDateDoesNotBecomeEarlier` and
+`TestClocksThatReturnWrongFromAnOutageAdvanceNoNewDate`. `TestClocksThatStayWrongForLongerThanTheirErrorAdvanceNoNewDate` shows the limit, and is expected to fail.

@@ -6,8 +6,7 @@
 
 **Cause.** The first record of a term always counted as an outage.
 
-**Fix.** Every coordinator keeps its last reading at which the replicated dates were right. A new leader records a step if its monotonic clock does not explain the difference.
+**Fix.** At first, every coordinator kept a reading of its monotonic clock, to tell a step from an outage. A restart loses that reading, so
+[an outage is now distrusted like a step](followup-10-fast-clocks-apply-date-rule-early.md).
 
-**Cost.** The outage then counts as a part of the step, so a date that is written soon afterwards applies late by it.
-
-**Test.** `TestNewLeaderTellsAStepOfTheClocksFromAnOutage`.
+**Test.** `TestClocksThatStepDuringAFailoverAreNotTrusted`.

@@ -2330,9 +2330,7 @@ type RecordWallTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WallUnixNanos int64                  `protobuf:"varint,1,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
 	// The control time after which the difference has held.
-	Since int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	// The difference has changed while the control time ran, so the cause is the wall clock and not an outage.
-	IsStep        bool `protobuf:"varint,3,opt,name=is_step,json=isStep,proto3" json:"is_step,omitempty"`
+	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2379,13 +2377,6 @@ func (x *RecordWallTime) GetSince() int64 {
 		return x.Since
 	}
 	return 0
-}
-
-func (x *RecordWallTime) GetIsStep() bool {
-	if x != nil {
-		return x.IsStep
-	}
-	return false
 }
 
 type RequestExit struct {
@@ -2980,11 +2971,10 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v21.nimbara.control.v1.SetNodeProfiles.ProfilesEntryR\bprofiles\x1a\\\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\x05value:\x028\x01\"N\n" +
 	"\x0eRecordWallTime\x12&\n" +
 	"\x0fwall_unix_nanos\x18\x01 \x01(\x03R\rwallUnixNanos\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x17\n" +
-	"\ais_step\x18\x03 \x01(\bR\x06isStep\"#\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"#\n" +
 	"\vRequestExit\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\"H\n" +
 	"\n" +

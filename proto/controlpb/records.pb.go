@@ -550,11 +550,9 @@ func (x *NodeProfile) GetUnreachable() bool {
 
 // After the control time since until that of the next record, the wall clock is ahead by offset.
 type ClockOffset struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Since  int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// As in RecordWallTime.
-	IsStep        bool `protobuf:"varint,3,opt,name=is_step,json=isStep,proto3" json:"is_step,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,13 +599,6 @@ func (x *ClockOffset) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
-}
-
-func (x *ClockOffset) GetIsStep() bool {
-	if x != nil {
-		return x.IsStep
-	}
-	return false
 }
 
 // The highest counter that a node has reported from its piece store's manifest.
@@ -1741,11 +1732,10 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18\x02 \x01(\tR\acontact\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12 \n" +
-	"\vunreachable\x18\x04 \x01(\bR\vunreachable\"T\n" +
+	"\vunreachable\x18\x04 \x01(\bR\vunreachable\";\n" +
 	"\vClockOffset\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x17\n" +
-	"\ais_step\x18\x03 \x01(\bR\x06isStep\":\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\":\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x10R\x05value\",\n" +

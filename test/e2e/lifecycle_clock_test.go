@@ -16,6 +16,12 @@ import (
 
 func TestDateRuleThatIsWrittenWhileTheClocksAreAheadAwaitsItsDate(t *testing.T) {
 	t.Parallel()
+	t.Run("AfterAStep", func(t *testing.T) { testDateRuleAwaitsItsDate(t, 0) })
+	t.Run("SinceARestart", func(t *testing.T) { testDateRuleAwaitsItsDate(t, 30*24*time.Hour) })
+}
+
+func testDateRuleAwaitsItsDate(t *testing.T, offsetAtRestart time.Duration) {
+	t.Parallel()
 	const day = 24 * time.Hour
 	shape := devtest.NewShape(0)
 	shape.CoordinatorCount = 1
@@ -24,7 +30,7 @@ func TestDateRuleThatIsWrittenWhileTheClocksAreAheadAwaitsItsDate(t *testing.T) 
 	customer := cluster.Client
 	_, err := customer.CreateBucket(t.Context(), "dated")
 	testcheck.RequireNoError(t, err)
-	setOffset := startWithClockOffset(t, cluster, stopFirstProcess(t, cluster, devcluster.RoleCoordinator), 0)
+	setOffset := startWithClockOffset(t, cluster, stopFirstProcess(t, cluster, devcluster.RoleCoordinator), offsetAtRestart)
 	putUntilDated := func(key string, earliest time.Time) {
 		devtest.WaitUntil(t, func(ctx context.Context) error {
 			_, putError := customer.Put(ctx, "dated", key, strings.NewReader(""), 0, client.PutOptions{})

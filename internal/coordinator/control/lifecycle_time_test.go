@@ -10,24 +10,23 @@ import (
 func TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize(t *testing.T) {
 	const day = 24 * time.Hour
 	control := newFixture(t, 0)
-	for index, event := range []struct {
-		offset, duration time.Duration
-		isStep           bool
-		expected         time.Duration
-	}{
-		{day, time.Minute, false, day},                        // An outage.
-		{31 * day, 29 * day, true, day},                       // The clocks are ahead.
-		{day, time.Minute, true, day},                         // They are corrected.
-		{31 * day, time.Minute, true, day},                    // They are ahead again,
-		{32 * day, time.Minute, false, 2 * day},               // also after an outage,
-		{2 * day, time.Minute, false, 2 * day},                // and are corrected during another.
-		{-9000 * day, time.Minute, true, -9000 * day},         // They are behind.
-		{2 * day, time.Minute, true, 2 * day},                 // They are corrected.
-		{3 * day, day - time.Minute, true, 2 * day},           // They had been a day behind from the start,
-		{3*day + time.Hour, 2 * day, true, 3*day + time.Hour}, // which shows when they stay ahead.
+	for index, event := range []struct{ offset, duration, expected time.Duration }{
+		{day, time.Minute, 0},                             // An outage, or clocks that return wrong from a restart.
+		{day, day, day},                                   // It was an outage.
+		{31 * day, 29 * day, day},                         // The clocks are ahead.
+		{day, time.Minute, day},                           // They are corrected.
+		{31 * day, time.Minute, day},                      // They are ahead again,
+		{32 * day, time.Minute, day},                      // also after an outage,
+		{2 * day, time.Minute, day},                       // and are corrected.
+		{2 * day, day, 2 * day},                           // The outage counts after its length.
+		{-9000 * day, time.Minute, -9000 * day},           // They are behind.
+		{2 * day, time.Minute, 2 * day},                   // They are corrected.
+		{3 * day, day - time.Minute, 2 * day},             // They had been a day behind from the start,
+		{3*day + time.Hour, time.Minute, 2 * day},         // which shows when they stay ahead,
+		{3*day + time.Hour, time.Hour, 3*day + time.Hour}, // although a short outage has intervened.
 	} {
 		now := control.group.GetTime()
-		control.expectResult(nil, &pb.RecordWallTime{Since: int64(now), WallUnixNanos: int64(now.Add(event.offset)), IsStep: event.isStep})
+		control.expectResult(nil, &pb.RecordWallTime{Since: int64(now), WallUnixNanos: int64(now.Add(event.offset))})
 		control.group.AdvanceTime(event.duration)
 		control.reloadState()
 		if actual := control.state.GetTrustedClockOffset(control.group.GetTime()); actual != event.expected {
@@ -57,5 +56,19 @@ func TestAccountRecordsEveryTimeInWhichItWasNotServed(t *testing.T) {
 		if actual := time.Duration(suspensions[index].EndedAt - suspensions[index].StartedAt); actual != expected {
 			t.Errorf("suspension %d lasted %s, expected %s", index, actual, expected)
 		}
+	}
+}
+
+// The record of these clocks equals that of an outage as long as their error.
+func TestClocksThatReturnWrongFromAnOutageAdvanceNoNewDate(t *testing.T) {
+	const clockError = 30 * 24 * time.Hour
+	control := newFixture(t, 0)
+	for _, offset := range []time.Duration{0, clockError} {
+		now := control.group.GetTime()
+		control.expectResult(nil, &pb.RecordWallTime{Since: int64(now), WallUnixNanos: int64(now.Add(offset))})
+		control.group.AdvanceTime(time.Minute)
+	}
+	if offset := control.state.GetTrustedClockOffset(control.group.GetTime()); offset != 0 {
+		t.Errorf("the trusted offset is %s, expected 0", offset)
 	}
 }

@@ -45,28 +45,27 @@ func (state *State) ToWallTime(controlTime int64) int64 {
 }
 
 // GetTrustedClockOffset returns how far the true time is ahead of the control time now, for dates that permit a
-// destruction. It is the recorded offset without the steps forward that may be errors of the wall clocks. A step counts
-// once the clocks have kept it for as long as its size.
+// destruction. It is the recorded offset without the increases that may be errors of the wall clocks. An increase counts
+// once the clocks have kept it for as long as its size. That includes an outage, whose record equals that of clocks
+// that return wrong from a restart.
 func (state *State) GetTrustedClockOffset(now clustertime.Time) time.Duration {
+	// untrustedSize is the sum of the changes that count from trustedAt. A correction cancels an error of either sign.
 	var offset, untrustedSize time.Duration
-	var steppedAt clustertime.Time
-	trustStepsAt := func(controlTime clustertime.Time) {
-		if controlTime.Sub(steppedAt) >= untrustedSize.Abs() {
+	var trustedAt clustertime.Time
+	for _, record := range *cmp.Or(state.wallClock.offsets.Load(), &[]*controlpb.ClockOffset{}) {
+		since := clustertime.Time(record.Since)
+		if since >= trustedAt {
 			untrustedSize = 0
 		}
-	}
-	for _, record := range *cmp.Or(state.wallClock.offsets.Load(), &[]*controlpb.ClockOffset{}) {
-		trustStepsAt(clustertime.Time(record.Since))
 		difference := time.Duration(record.Offset) - offset
 		offset = time.Duration(record.Offset)
-		if record.IsStep {
-			untrustedSize += difference
-			steppedAt = clustertime.Time(record.Since)
-		} else { // An outage adds nothing, but the clocks may have been corrected during it.
-			untrustedSize = min(max(untrustedSize+difference, min(untrustedSize, 0)), max(untrustedSize, 0))
-		}
+		untrustedSize += difference
+		// The small change of a failover does not restart the period of a large one.
+		trustedAt = min(max(trustedAt, since.Add(difference.Abs())), since.Add(untrustedSize.Abs()))
 	}
-	trustStepsAt(now)
+	if now >= trustedAt {
+		return offset
+	}
 	return offset - max(untrustedSize, 0)
 }
 
@@ -76,8 +75,6 @@ func (change *Change) recordWallTime(command *controlpb.RecordWallTime) {
 		return
 	}
 	clock := &change.state.wallClock
-	clock.table.put(change.Store, &controlpb.ClockOffset{
-		Since: command.Since, Offset: command.WallUnixNanos - now, IsStep: command.IsStep,
-	})
+	clock.table.put(change.Store, &controlpb.ClockOffset{Since: command.Since, Offset: command.WallUnixNanos - now})
 	clock.offsets.Store(new(clock.table.listAll()))
 }

@@ -106,8 +106,6 @@ type Server struct {
 
 	// hasStagedOutage is the last result of sampleOfflineNodes.
 	hasStagedOutage atomic.Bool
-	// lastRightClock is nil until observeWallClock has a reading.
-	lastRightClock atomic.Pointer[clockObservation]
 }
 
 // New returns a server, which needs both Register and Run.
@@ -207,7 +205,6 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })
 	loops.Go(func() { server.counters.replicateCounters(ctx) })
 	loops.Go(func() { server.profiles.replicateProfiles(ctx) })
-	loops.Go(func() { server.observeWallClock(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.trackWallClock) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.retainCaps) })
 	loops.Go(func() { server.addresses.verifyChanges(ctx) })

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/nodepb"
 )
@@ -20,39 +19,13 @@ const (
 	maxDateError = 2 * time.Second
 )
 
-// clockObservation is one reading of the group's wall clock and of the monotonic clock.
-type clockObservation struct{ wallTime, monotonicTime time.Time }
-
-// observeWallClock keeps, on every coordinator, the last reading at which the replicated dates were right.
-func (server *Server) observeWallClock(ctx context.Context) {
-	group := server.replica.group
-	poll.RunNowAndAtEachTick(ctx, wallClockCheckInterval, func() {
-		wallTime := group.GetWallTime().Round(0) // This removes its monotonic reading.
-		if wallTime.Sub(time.Unix(0, server.replica.state.ToWallTime(int64(group.GetTime())))).Abs() < maxDateError {
-			server.lastRightClock.Store(&clockObservation{wallTime, time.Now()})
-		}
-	})
-}
-
-// hasClockStepped reports whether the time since that reading fails to explain wallTime.
-func (server *Server) hasClockStepped(wallTime time.Time) bool {
-	last := server.lastRightClock.Load()
-	return last != nil && (wallTime.Sub(last.wallTime)-time.Since(last.monotonicTime)).Abs() >= maxDateError
-}
-
 // trackWallClock records the wall clock at the start of a term, which follows every stop of
 // the control time, and whenever the dates have drifted.
 func (server *Server) trackWallClock(ctx context.Context) {
 	group := server.replica.group
-	var isRecorded, hasRecordedInTerm bool
+	var isRecorded bool
 	poll.RunNowAndAtEachTick(ctx, wallClockCheckInterval, func() {
-		wallTime := group.GetWallTime()
-		isStep := hasRecordedInTerm || server.hasClockStepped(wallTime)
-		record := &controlpb.RecordWallTime{
-			Since:         int64(group.GetTime()),
-			WallUnixNanos: wallTime.UnixNano(),
-			IsStep:        isStep && group.GetFeatureVersion() >= feature.Version5,
-		}
+		record := &controlpb.RecordWallTime{Since: int64(group.GetTime()), WallUnixNanos: group.GetWallTime().UnixNano()}
 		dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
 		if isRecorded && dateError.Abs() < maxDateError {
 			return
@@ -60,7 +33,6 @@ func (server *Server) trackWallClock(ctx context.Context) {
 		command := &controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}}
 		_, err := control.ProposeCore(ctx, group, command)
 		isRecorded = err == nil
-		hasRecordedInTerm = hasRecordedInTerm || isRecorded
 	})
 }
 
