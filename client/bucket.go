@@ -28,7 +28,8 @@ type Bucket struct {
 	Name       string
 	CreatedAt  time.Time
 	Versioning Versioning
-	// ObjectLock is nil unless object lock is enabled.
+	// ObjectLock is nil unless object lock is enabled. During a change, it is what every new version gets at
+	// least. GetObjectLock is exact.
 	ObjectLock *ObjectLock
 }
 

@@ -124,3 +124,15 @@ func TestRepetitionsOfARefusedBucketChangeShareOneTimeout(t *testing.T) {
 		t.Errorf("DeleteBucket returned %v, expected %v", err, ErrUnavailable)
 	}
 }
+
+func TestGetObjectLockWaitsForTheEndOfAChange(t *testing.T) {
+	cluster := startFakeCluster(t, 0)
+	expected := ObjectLock{DefaultMode: Compliance, DefaultYears: 10}
+	cluster.runLocked(func() {
+		cluster.pendingLockCount = 2
+		cluster.objectLock = requireValue(expected.toChange()).GetObjectLock()
+	})
+	if lock, err := cluster.newClient(t).GetObjectLock(newTestContext(t), testBucket); lock == nil || *lock != expected {
+		t.Errorf("GetObjectLock returned %v and %v, expected %v", lock, err, expected)
+	}
+}

@@ -54,6 +54,9 @@ type fakeCluster struct {
 	objects         map[string]fakeObject
 	reportedAliases map[uint32]bool
 	bucketChanges   fakeBucketChanges
+	// pendingLockCount further replies of ResolveBucket lack objectLock, and say that it is pending.
+	pendingLockCount int
+	objectLock       *pb.ObjectLock
 	// retainedVersions, unless it is nil, has the overwritten objects by version.
 	retainedVersions map[string]fakeObject
 	// otherMembers and otherGroups are appended to the topology.
@@ -175,7 +178,11 @@ func (cluster *fakeCluster) ResolveBucket(
 	if request.Name != testBucket || cluster.bucketID == 0 {
 		return nil, ErrBucketNotFound
 	}
-	return &controlpb.BucketInfo{Id: cluster.bucketID}, nil
+	if cluster.pendingLockCount > 0 {
+		cluster.pendingLockCount--
+		return &controlpb.BucketInfo{Id: cluster.bucketID, IsObjectLockPending: true}, nil
+	}
+	return &controlpb.BucketInfo{Id: cluster.bucketID, ObjectLock: cluster.objectLock}, nil
 }
 
 func (cluster *fakeCluster) ResolveNodes(

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
+
+// pendingLockRetryDelay is the interval at which GetObjectLock polls a bucket whose object lock is changing.
+const pendingLockRetryDelay = 250 * time.Millisecond
 
 // RetentionMode states who may end a retention early.
 type RetentionMode string
@@ -65,6 +69,21 @@ func (client *Client) SetObjectLock(ctx context.Context, bucket string, lock Obj
 		return wrapError("set object lock of", bucket, "", err)
 	}
 	return client.configureBucket(ctx, "set object lock of", bucket, change)
+}
+
+// GetObjectLock returns the configuration that new versions get, or nil unless object lock is enabled. It waits for the
+// end of a change, which takes 40 s if a coordinator is unreachable and a shard has not confirmed the change.
+func (client *Client) GetObjectLock(ctx context.Context, bucket string) (*ObjectLock, error) {
+	ctx, cancel := context.WithTimeout(admission.WithOperation(ctx), max(revocationDelay, client.shared.options.MetadataTimeout))
+	defer cancel()
+	info, err := client.fetchBucket(ctx, bucket)
+	for err == nil && info.GetIsObjectLockPending() {
+		if err := poll.SleepFor(ctx, pendingLockRetryDelay); err != nil {
+			return nil, wrapError("get object lock of", bucket, "", fmt.Errorf("%w: a change is in progress: %w", ErrUnavailable, err))
+		}
+		info, err = client.fetchBucket(ctx, bucket)
+	}
+	return convertObjectLock(info.GetObjectLock()), wrapError("get object lock of", bucket, "", err)
 }
 
 func (lock ObjectLock) toChange() (*metadatapb.BucketChange, error) {

@@ -134,12 +134,12 @@ func (request *request) setObjectLock(lock client.ObjectLock) error {
 }
 
 func (request *request) describeObjectLock() (any, error) {
-	bucket, err := request.getClient().GetBucket(request.ctx, request.target.bucket)
-	if err != nil || bucket.ObjectLock == nil {
+	lock, err := request.getClient().GetObjectLock(request.ctx, request.target.bucket)
+	if err != nil || lock == nil {
 		return nil, cmp.Or[error](err, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound))
 	}
 	document := objectLockDocument{ObjectLockEnabled: new(objectLockEnabled)}
-	if lock := bucket.ObjectLock; lock.DefaultMode != "" {
+	if lock.DefaultMode != "" {
 		document.Rule = &objectLockRule{&defaultRetention{
 			Mode: &lock.DefaultMode, Days: omitZero(int64(lock.DefaultDays)), Years: omitZero(int64(lock.DefaultYears)),
 		}}

@@ -2741,9 +2741,11 @@ func (x *AdoptBucketConfiguration) GetConfiguration() *metadatapb.BucketConfigur
 
 // ConfirmBucketConfiguration states that every shard has applied a revision.
 type ConfirmBucketConfiguration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// If set, it states only that every later write carries the revision to its shard.
+	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2790,6 +2792,13 @@ func (x *ConfirmBucketConfiguration) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *ConfirmBucketConfiguration) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 var File_controlpb_commands_proto protoreflect.FileDescriptor
@@ -3000,10 +3009,12 @@ const file_controlpb_commands_proto_rawDesc = "" +
 	"\x12_expected_revision\"\x87\x01\n" +
 	"\x18AdoptBucketConfiguration\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12N\n" +
-	"\rconfiguration\x18\x02 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\"U\n" +
+	"\rconfiguration\x18\x02 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\"t\n" +
 	"\x1aConfirmBucketConfiguration\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*\xae\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial*\xae\x01\n" +
 	"\fDeletionStep\x12\x1d\n" +
 	"\x19DELETION_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DELETION_STEP_BEGIN\x10\x01\x12\x18\n" +

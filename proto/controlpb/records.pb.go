@@ -1259,12 +1259,14 @@ type Bucket struct {
 	IsConfigurationPending bool `protobuf:"varint,9,opt,name=is_configuration_pending,json=isConfigurationPending,proto3" json:"is_configuration_pending,omitempty"`
 	// What customers are told. It is enabled only while that holds in every shard.
 	ReportedVersioning metadatapb.Versioning `protobuf:"varint,10,opt,name=reported_versioning,json=reportedVersioning,proto3,enum=nimbara.metadata.v1.Versioning" json:"reported_versioning,omitempty"`
-	// That of the last configuration that every shard has applied.
+	// While pending_lock_revision is set, every new version gets at least its default retention. Otherwise it is exact.
 	ReportedObjectLock *metadatapb.ObjectLock `protobuf:"bytes,11,opt,name=reported_object_lock,json=reportedObjectLock,proto3" json:"reported_object_lock,omitempty"`
 	// A change of its lifecycle rules raises the revision of configuration.
-	Properties    *metadatapb.BucketProperties `protobuf:"bytes,12,opt,name=properties,proto3" json:"properties,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Properties *metadatapb.BucketProperties `protobuf:"bytes,12,opt,name=properties,proto3" json:"properties,omitempty"`
+	// The revision that changed the object lock, or 0 once no write can get an earlier one.
+	PendingLockRevision uint64 `protobuf:"varint,13,opt,name=pending_lock_revision,json=pendingLockRevision,proto3" json:"pending_lock_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1379,6 +1381,13 @@ func (x *Bucket) GetProperties() *metadatapb.BucketProperties {
 		return x.Properties
 	}
 	return nil
+}
+
+func (x *Bucket) GetPendingLockRevision() uint64 {
+	if x != nil {
+		return x.PendingLockRevision
+	}
+	return 0
 }
 
 // The counters and the position of the state machine.
@@ -1801,7 +1810,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\tissuer_id\x18\x0e \x01(\tR\bissuerId\x12\x1f\n" +
 	"\vis_replaced\x18\x0f \x01(\bR\n" +
 	"isReplaced\x12-\n" +
-	"\x12secrets_generation\x18\x1e \x01(\rR\x11secretsGeneration\"\xef\x04\n" +
+	"\x12secrets_generation\x18\x1e \x01(\rR\x11secretsGeneration\"\xa3\x05\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1819,7 +1828,8 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x14reported_object_lock\x18\v \x01(\v2\x1f.nimbara.metadata.v1.ObjectLockR\x12reportedObjectLock\x12E\n" +
 	"\n" +
 	"properties\x18\f \x01(\v2%.nimbara.metadata.v1.BucketPropertiesR\n" +
-	"properties\"\xff\x01\n" +
+	"properties\x122\n" +
+	"\x15pending_lock_revision\x18\r \x01(\x04R\x13pendingLockRevision\"\xff\x01\n" +
 	"\bCounters\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +

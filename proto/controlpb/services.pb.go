@@ -34,8 +34,10 @@ type BucketInfo struct {
 	Properties *metadatapb.BucketProperties `protobuf:"bytes,6,opt,name=properties,proto3" json:"properties,omitempty"`
 	// Set with properties, from feature version 5 on. It changes with the lifecycle rules.
 	ConfigurationRevision *uint64 `protobuf:"varint,7,opt,name=configuration_revision,json=configurationRevision,proto3,oneof" json:"configuration_revision,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set while a new version can get a stronger retention than the default of object_lock.
+	IsObjectLockPending bool `protobuf:"varint,8,opt,name=is_object_lock_pending,json=isObjectLockPending,proto3" json:"is_object_lock_pending,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BucketInfo) Reset() {
@@ -115,6 +117,13 @@ func (x *BucketInfo) GetConfigurationRevision() uint64 {
 		return *x.ConfigurationRevision
 	}
 	return 0
+}
+
+func (x *BucketInfo) GetIsObjectLockPending() bool {
+	if x != nil {
+		return x.IsObjectLockPending
+	}
+	return false
 }
 
 type ConfigureBucketRequest struct {
@@ -1583,7 +1592,7 @@ var File_controlpb_services_proto protoreflect.FileDescriptor
 
 const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
-	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xf0\x02\n" +
+	"\x18controlpb/services.proto\x12\x12nimbara.control.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x17metadatapb/bucket.proto\"\xa5\x03\n" +
 	"\n" +
 	"BucketInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1598,7 +1607,8 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\n" +
 	"properties\x18\x06 \x01(\v2%.nimbara.metadata.v1.BucketPropertiesR\n" +
 	"properties\x12:\n" +
-	"\x16configuration_revision\x18\a \x01(\x04H\x00R\x15configurationRevision\x88\x01\x01B\x19\n" +
+	"\x16configuration_revision\x18\a \x01(\x04H\x00R\x15configurationRevision\x88\x01\x01\x123\n" +
+	"\x16is_object_lock_pending\x18\b \x01(\bR\x13isObjectLockPendingB\x19\n" +
 	"\x17_configuration_revision\"\xfe\x01\n" +
 	"\x16ConfigureBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x129\n" +

@@ -59,8 +59,10 @@ func (change *Change) applyBucketChange(bucket *controlpb.Bucket, requested *met
 		if bucket.GetConfiguration().GetVersioning() != enabled {
 			return controlerror.ErrInvalidBucketState
 		}
+		previousLock := bucket.Configuration.ObjectLock
 		change.reviseConfiguration(bucket).ObjectLock = part.ObjectLock
 		change.lowerReports(bucket)
+		change.recordLockChange(bucket, previousLock)
 		return nil
 	case *metadatapb.BucketChange_Lifecycle:
 		change.reviseConfiguration(bucket) // The shards then ignore the expiries of the earlier rules.
@@ -95,6 +97,13 @@ func (change *Change) lowerReports(bucket *controlpb.Bucket) {
 	}
 }
 
+// recordLockChange follows a revision that may have replaced previousLock.
+func (change *Change) recordLockChange(bucket *controlpb.Bucket, previousLock *metadatapb.ObjectLock) {
+	if change.FeatureVersion >= feature.Version5 && !proto.Equal(previousLock, bucket.Configuration.ObjectLock) {
+		bucket.PendingLockRevision = bucket.Configuration.Revision
+	}
+}
+
 // reviseAllConfigurations follows a loss of entries, whose configurations the shards may have. Each write carries
 // the control group's, which replaces those once its revision is higher.
 func (change *Change) reviseAllConfigurations() {
@@ -117,9 +126,11 @@ func (change *Change) adoptBucketConfiguration(command *controlpb.AdoptBucketCon
 		return
 	}
 	bucket = proto.CloneOf(bucket)
+	previousLock := bucket.GetConfiguration().GetObjectLock()
 	bucket.Configuration = bucketconfig.Merge(bucket.Configuration, command.Configuration)
 	change.reviseConfiguration(bucket)
 	change.lowerReports(bucket)
+	change.recordLockChange(bucket, previousLock)
 	change.state.buckets.put(change.Store, bucket)
 }
 
@@ -150,14 +161,20 @@ func (change *Change) checkPropertiesSize(bucket *controlpb.Bucket, previousSize
 	return nil
 }
 
-// confirmBucketConfiguration has no effect if the bucket has been deleted or configured again.
+// confirmBucketConfiguration has no effect if the bucket has been deleted or configured again. A partial confirmation
+// concerns only the object lock, which implies that versioning is enabled.
 func (change *Change) confirmBucketConfiguration(command *controlpb.ConfirmBucketConfiguration) {
 	bucket := change.state.buckets.get(command.BucketId)
-	if bucket == nil || bucket.GetConfiguration().GetRevision() != command.Revision {
+	expectedRevision := bucket.GetConfiguration().GetRevision()
+	if command.IsPartial {
+		expectedRevision = bucket.GetPendingLockRevision()
+	}
+	if bucket == nil || command.Revision != expectedRevision {
 		return
 	}
 	bucket = proto.CloneOf(bucket)
-	bucket.IsConfigurationPending = false
+	bucket.IsConfigurationPending = command.IsPartial
+	bucket.PendingLockRevision = 0
 	bucket.ReportedVersioning = bucket.GetConfiguration().GetVersioning()
 	bucket.ReportedObjectLock = bucket.GetConfiguration().GetObjectLock()
 	change.state.buckets.put(change.Store, bucket)
@@ -166,6 +183,11 @@ func (change *Change) confirmBucketConfiguration(command *controlpb.ConfirmBucke
 // ListBucketsWithPendingConfiguration returns the buckets whose configuration a shard may lack.
 func (state *State) ListBucketsWithPendingConfiguration() []*controlpb.Bucket {
 	return state.buckets.listMatching((*controlpb.Bucket).GetIsConfigurationPending)
+}
+
+// ListBucketsWithPendingLock returns the buckets whose PendingLockRevision exceeds revision.
+func (state *State) ListBucketsWithPendingLock(revision uint64) []*controlpb.Bucket {
+	return state.buckets.listMatching(func(bucket *controlpb.Bucket) bool { return bucket.PendingLockRevision > revision })
 }
 
 func hasLifecycleRules(bucket *controlpb.Bucket) bool {

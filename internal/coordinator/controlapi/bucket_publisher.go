@@ -58,13 +58,17 @@ func (publisher *bucketPublisher) publishConfiguration(ctx context.Context, id i
 			return err // The configuration takes effect later.
 		}
 		confirmation := &controlpb.ConfirmBucketConfiguration{BucketId: bucket.Id, Revision: bucket.Configuration.Revision}
-		_, err := control.ProposeCore(ctx, publisher.replica.group, &controlpb.Command{
-			Operation: &controlpb.Command_ConfirmBucketConfiguration{ConfirmBucketConfiguration: confirmation},
-		})
-		if err != nil {
+		if err := publisher.proposeConfirmation(ctx, confirmation); err != nil {
 			return err
 		}
 	}
+}
+
+func (publisher *bucketPublisher) proposeConfirmation(ctx context.Context, confirmation *controlpb.ConfirmBucketConfiguration) error {
+	_, err := control.ProposeCore(ctx, publisher.replica.group, &controlpb.Command{
+		Operation: &controlpb.Command_ConfirmBucketConfiguration{ConfirmBucketConfiguration: confirmation},
+	})
+	return err
 }
 
 // configureShards returns rpcerror.ErrUnavailable, whatever the cause, unless every shard has applied the configuration.

@@ -139,3 +139,43 @@ func TestReportedDefaultRetentionHoldsDuringTheOutageOfAShard(t *testing.T) {
 	setDefault(&metadatapb.ObjectLock{}, rpcerror.ErrUnavailable)
 	setDefault(compliance, rpcerror.ErrUnavailable)
 }
+
+func TestReportedDefaultRetentionHoldsIfAShardFailsDuringItsChange(t *testing.T) {
+	shards := &configuredShards{}
+	configureShard := func(ctx context.Context, shard ids.ShardID, command *shardpb.ConfigureBucket) error {
+		if command.GetConfiguration().GetObjectLock().GetDefaultYears() > 0 {
+			shards.setFirstUnavailable(true)
+		}
+		return shards.configureShard(ctx, shard, command)
+	}
+	f := newFixture(t, controltest.Options{ConfigureShard: configureShard})
+	key := f.createCustomer("acme")
+	bucketID := f.createBucket(key, "vault", nil)
+	sendChange := func(requestNumber byte, change *metadatapb.BucketChange, expected error) {
+		request := &controlpb.ConfigureBucketRequest{BucketId: bucketID, RequestId: []byte{15: requestNumber}, Change: change}
+		_, err := f.buckets.ConfigureBucket(f.newContext(key), request)
+		expectError(t, "ConfigureBucket", err, expected)
+	}
+	enabling := &metadatapb.BucketChange_Versioning{Versioning: metadatapb.Versioning_VERSIONING_ENABLED}
+	sendChange(1, &metadatapb.BucketChange{Part: enabling}, nil)
+	lock := &metadatapb.ObjectLock{DefaultMode: metadatapb.RetentionMode_RETENTION_MODE_COMPLIANCE, DefaultYears: 10}
+	f.SetFollowerPaused(true)
+	sendChange(2, &metadatapb.BucketChange{Part: &metadatapb.BucketChange_ObjectLock{ObjectLock: lock}}, rpcerror.ErrUnavailable)
+
+	resolveBucket := func() *controlpb.BucketInfo {
+		return controltest.Must(f.buckets.ResolveBucket(f.newContext(key), &controlpb.ResolveBucketRequest{Name: "vault"}))
+	}
+	if bucket := resolveBucket(); !bucket.GetIsObjectLockPending() {
+		t.Errorf("the lock %v is reported as exact while a coordinator lacks the change", bucket.GetObjectLock())
+	}
+	// A change of another part must not prevent the confirmation.
+	sendChange(3, &metadatapb.BucketChange{Part: enabling}, rpcerror.ErrUnavailable)
+	f.SetFollowerPaused(false)
+	testcheck.WaitUntil(t, "the end of the change", func() bool { return !resolveBucket().GetIsObjectLockPending() })
+	if reported := resolveBucket().GetObjectLock(); !proto.Equal(reported, lock) {
+		t.Errorf("the default is reported as %v, expected %v, which a working shard applies", reported, lock)
+	}
+	if pending := f.Leader.State.ListBucketsWithPendingConfiguration(); len(pending) != 1 {
+		t.Errorf("%d configurations await their publication, expected 1", len(pending))
+	}
+}

@@ -51,6 +51,7 @@ func (service *bucketService) newBucketInfo(bucket *controlpb.Bucket) *controlpb
 	return &controlpb.BucketInfo{
 		Id: bucket.Id, Name: bucket.Name, CreatedAt: createdAt,
 		Versioning: bucket.ReportedVersioning, ObjectLock: bucket.ReportedObjectLock,
+		IsObjectLockPending: bucket.PendingLockRevision != 0,
 	}
 }
 
@@ -232,7 +233,7 @@ func (service *bucketService) ConfigureBucket(
 	if err := service.prepareChanges(identity, bucket, request.Change); err != nil {
 		return nil, err
 	}
-	// A retention cannot be undone, so a default is not started during an outage that would leave it unreported.
+	// A retention cannot be undone, so a request that an outage is known to fail starts no default.
 	hasDefault := request.Change.GetObjectLock().GetDefaultMode() != metadatapb.RetentionMode_RETENTION_MODE_NONE
 	if hasDefault && service.replica.state.GetRequestResult(requestID) == nil {
 		if err := service.publisher.configureShards(ctx, bucket); err != nil {

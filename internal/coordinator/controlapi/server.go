@@ -200,6 +200,7 @@ func (server *Server) Run(ctx context.Context) error {
 	loops.Go(func() { server.reachability.dialNodes(ctx) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.deleter.resumeDeletions) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.publisher.resumePublications) })
+	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.confirmPendingLocks) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.purgeDueAccounts) })
 	loops.Go(func() { server.replica.group.RunWhileLeader(ctx, server.gateways.forgetAfterTerm) })
 	loops.Go(func() { server.forwarder.forwardBatches(ctx) })

@@ -77,8 +77,8 @@ func parseObjectLock(arguments []string) (client.ObjectLock, error) {
 }
 
 func writeObjectLock(ctx context.Context, cluster *client.Client, name string, output io.Writer) error {
-	bucket, err := cluster.GetBucket(ctx, name)
-	switch lock := bucket.ObjectLock; {
+	lock, err := cluster.GetObjectLock(ctx, name)
+	switch {
 	case err != nil:
 	case lock == nil:
 		_, err = fmt.Fprintln(output, "disabled")
