@@ -78,9 +78,11 @@ type call struct {
 	downlinkVerdict downlinkVerdict
 	// isStalled is set while the node is silent for far longer than the session's other nodes.
 	isStalled atomic.Bool
-	// isInAdmit is set while the call waits in SessionConfig.Pace or Admit, and admitDuration is the time that it has waited.
+	// isInAdmit is set while the call is in waitInAdmit, and admitDuration is the time that it has waited there.
 	isInAdmit     atomic.Bool
 	admitDuration atomic.Int64
+	// batchWindowSize is the call's part of Session.batchWindow.
+	batchWindowSize atomic.Int64
 
 	// mutex guards the following fields. No other mutex is acquired while it is held.
 	mutex          sync.Mutex
@@ -273,6 +275,7 @@ func (call *call) finish(err error) {
 	call.returnLease()
 	call.admitWaitersAfterOutage()
 	call.releaseThrottle()
+	call.leaveBatchWindow()
 	call.countTraffic()
 	call.link.completeCall(call)
 	if call.direction == directionRead {

@@ -52,6 +52,9 @@ func (call *call) execute() {
 		call.stopWatching = call.watchNode()
 	}
 	if err == nil {
+		err = call.enterBatchWindow()
+	}
+	if err == nil {
 		err = call.waitForThrottle()
 	}
 	if err == nil {
@@ -193,7 +196,9 @@ func (call *call) waitInAdmit(admit func(ctx context.Context, byteCount int64) e
 	startedAt := time.Now()
 	call.isInAdmit.Store(true)
 	scheduler.pendingCallCount.Add(-1)
+	call.session.admitWaiterCount.Add(1)
 	err := admit(call.ctx, int64(call.size-len(call.requests)*requestOverhead))
+	call.session.admitWaiterCount.Add(-1)
 	scheduler.pendingCallCount.Add(1)
 	call.admitDuration.Add(int64(time.Since(startedAt)))
 	call.isInAdmit.Store(false)

@@ -21,6 +21,9 @@ const (
 // stallPenalty exceeds the predicted completion at any holder that answers.
 const stallPenalty = time.Hour
 
+// sparedPenalty does too, so a node with plannedNode.isSpared follows those.
+const sparedPenalty = stallPenalty / 2
+
 // A call costs a node as much as 20 further small pieces. So the reads of a batch prefer a node that already has one,
 // up to maxPreferredCallSize, unless another is sharedCallPreference times as fast.
 const (
@@ -95,6 +98,9 @@ func (plan *plan) rankBySize(storage []candidate, read *Read, size int) []candid
 		}
 		// A silent holder has no rate sample, so it would look faster than any that served over a slow link.
 		completion += time.Duration(read.holderStates[index].stallCount) * stallPenalty
+		if node.isSpared {
+			completion += sparedPenalty
+		}
 		// Up to 6%, fixed per session and node, spreads the sessions over equally fast nodes.
 		jitter := (uint32(holder.Node.Alias) ^ plan.session.seed) * 0x9e3779b1 >> 24
 		completion += completion >> 12 * time.Duration(jitter)

@@ -46,7 +46,9 @@ type plannedNode struct {
 	suspectedAt time.Time
 	// isConnectionStalled is set if a call or a dial has made no progress for minStallTimeout.
 	isConnectionStalled bool
-	plannedSize         int
+	// isSpared is set by spareNodes.
+	isSpared    bool
+	plannedSize int
 	// openCall is the last call to the node.
 	openCall *call
 }
@@ -77,8 +79,14 @@ func (plan *plan) release() {
 
 // getNode returns a pointer that is valid until the next call.
 func (plan *plan) getNode(node *fleet.Node) *plannedNode {
+	index := plan.getNodeIndex(node)
+	return &plan.nodes[index]
+}
+
+// getNodeIndex adds node to plan.nodes if necessary.
+func (plan *plan) getNodeIndex(node *fleet.Node) int {
 	if index, isKnown := plan.nodeIndexes[node.Alias]; isKnown {
-		return &plan.nodes[index]
+		return index
 	}
 	scheduler := plan.session.scheduler
 	link := &scheduler.getPeer(node.ID).links[plan.direction]
@@ -96,7 +104,7 @@ func (plan *plan) getNode(node *fleet.Node) *plannedNode {
 		isConnectionStalled: (isDialing || connection.HasUnansweredCalls) &&
 			plan.now.Sub(connection.ProgressAt) >= minStallTimeout,
 	})
-	return &plan.nodes[len(plan.nodes)-1]
+	return len(plan.nodes) - 1
 }
 
 // addRequest returns the call that has received the request.

@@ -175,6 +175,7 @@ func (session *Session) AddReads(reads ...*Read) {
 		totalSize += read.rangeSize + requestOverhead
 	}
 	plan.lane = selectLane(totalSize)
+	plan.spareNodes(reads)
 	for _, read := range reads {
 		plan.planHolders(read)
 		plan.requestPlannedRanges(read)

@@ -35,7 +35,8 @@ const (
 	minSharedCallRequests = 4
 	minSharedCallDelay    = time.Second
 	// A background session of minWideSessionCalls takes seconds in any case, and a ranking of its holders visits most of the
-	// fleet. It waits as long for any call, and at least stallLatencyFactor times its mean latency.
+	// fleet. It waits as long for any call, and at least stallLatencyFactor times its mean latency. Few of its reads can end
+	// while many calls are unsent, so it also waits for those.
 	minWideSessionCalls = 4096
 	// An unsent call moves to a holder that is predicted to end a fifth and minMoveGain sooner.
 	minMoveGain = 10 * time.Millisecond
@@ -155,6 +156,9 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	if call.getAbortCause() != nil || session.abortIfExpired(call, plan.now) {
 		return
 	}
+	if call.getAge(plan.now) >= maxBatchWindowAge {
+		call.leaveBatchWindow()
+	}
 	forecast := call.link.getCallForecast(call, plan.now)
 	call.reviewDownlink(forecast, plan.now)
 	session.detectOverdue(call, forecast, plan.now)
@@ -178,7 +182,8 @@ func (call *call) isCheaperToAwait(remaining time.Duration, now time.Time) bool 
 	}
 	if call.direction == directionRead && session.lastTag >= minWideSessionCalls {
 		meanLatency, _ := session.latencies[directionRead].getMeanLatency()
-		return max(call.getNodeTime(now), remaining/2) < max(minSharedCallDelay, stallLatencyFactor*meanLatency)
+		isRecent := max(call.getNodeTime(now), remaining/2) < max(minSharedCallDelay, stallLatencyFactor*meanLatency)
+		return isRecent || session.admitWaiterCount.Load() >= minWideSessionCalls/4
 	}
 	return len(call.requests) >= minSharedCallRequests && max(call.getNodeTime(now), remaining) < minSharedCallDelay
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
@@ -64,6 +66,10 @@ type Session struct {
 	// completions receives the rpc field of each call that has ended.
 	completions chan *piecerpc.Call
 	ready       chan struct{}
+	// batchWindow counts bytes. It is nil unless config has the priority Background.
+	batchWindow *semaphore.Weighted
+	// admitWaiterCount counts the calls with isInAdmit.
+	admitWaiterCount atomic.Int32
 	// neededCalls counts the calls that are neither delivered nor observed.
 	neededCalls sync.WaitGroup
 	// probeTrigger ends when startProbes is called. Both are set before the first large put starts.
@@ -94,7 +100,7 @@ type Session struct {
 
 // NewSession returns an empty session, which the caller must close.
 func (scheduler *Scheduler) NewSession(config SessionConfig) *Session {
-	return &Session{
+	session := &Session{
 		scheduler:   scheduler,
 		config:      config,
 		createdAt:   time.Now(),
@@ -102,6 +108,10 @@ func (scheduler *Scheduler) NewSession(config SessionConfig) *Session {
 		completions: make(chan *piecerpc.Call, ids.TotalPieces),
 		ready:       make(chan struct{}, 1),
 	}
+	if config.Priority == piecerpc.Background {
+		session.batchWindow = semaphore.NewWeighted(batchWindowPerCore * int64(scheduler.coreCount))
+	}
+	return session
 }
 
 // Ready returns a channel that has a value whenever TakeEvents would return an event.
