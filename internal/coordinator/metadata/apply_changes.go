@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -66,12 +67,14 @@ func (apply *applier) validateSegmentChange(change *shardpb.ChangeSegments_Segme
 }
 
 func (apply *applier) changeSegments(command *shardpb.ChangeSegments) (*shardpb.Result, error) {
+	slotChangeCount := 0
 	for _, change := range command.GetSegments() {
 		if err := apply.validateSegmentChange(change); err != nil {
 			return nil, err
 		}
+		slotChangeCount += len(change.GetSlotChanges()) / slotChangeSize
 	}
-	result := &shardpb.Result{}
+	result := &shardpb.Result{Outcomes: slices.Grow([]byte(nil), slotChangeCount)}
 	counters := RepairCounters{BytesRead: command.GetBytesRead(), BytesWritten: command.GetBytesWritten()}
 	for _, change := range command.GetSegments() {
 		editor := slotEditor{apply: apply, deadline: clustertime.Time(change.GetDeadline()), isRepair: command.GetIsRepair()}
@@ -97,18 +100,39 @@ type slotEditor struct {
 	// isRepair is set if the replacements have been rebuilt, and verified against the segment root.
 	isRepair bool
 	segment  *record.Segment
-	// layout is nil, or has the holders of the segment's slots on healthy nodes.
-	layout *placement.Layout
-	// occupancy replaces it below feature.Version4. It may also list holders that were replaced.
+	// subnets and layout are each nil, or have the holders of the segment's slots on healthy nodes.
+	subnets *placement.SubnetSet
+	layout  *placement.Layout
+	// mayHaveLostSlot is valid while subnets is not nil.
+	mayHaveLostSlot bool
+	// occupancy replaces them below feature.Version4. It may also list holders that were replaced.
 	occupancy *version3.Occupancy
 
 	hasMarkedLost, hasReplaced, isRepetition bool
 }
 
+// slotChange is a decoded element of shardpb.ChangeSegments_Segment.SlotChanges.
+type slotChange struct {
+	Replacement
+	action         slotAction
+	newHolderFacts fleet.Facts
+}
+
+// decodeSlotChanges returns a slice that is valid until the next call. Its loop has no unpredictable branch, so that
+// the processor overlaps the cache misses on the new holders.
+func (apply *applier) decodeSlotChanges(encodedChanges []byte) []slotChange {
+	changes := apply.memory.slotChanges[:0]
+	for encoded := range slices.Chunk(encodedChanges, slotChangeSize) {
+		action, replacement := decodeSlotChange(encoded)
+		changes = append(changes, slotChange{replacement, action, apply.nodes.GetFacts(replacement.NewHolder)})
+	}
+	apply.memory.slotChanges = changes
+	return changes
+}
+
 // changeSegment appends one SlotOutcome per slot change to outcomes.
 func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, outcomes []byte) ([]byte, error) {
-	var err error
-	editor.segment, err = ReadSegment(editor.apply.store, ids.SegmentID(change.GetSegmentId()))
+	stored, err := ReadSegmentView(editor.apply.store, ids.SegmentID(change.GetSegmentId()))
 	if errors.Is(err, objecterror.ErrSegmentNotFound) {
 		return append(
 			outcomes,
@@ -117,15 +141,18 @@ func (editor *slotEditor) changeSegment(change *shardpb.ChangeSegments_Segment, 
 	if err != nil {
 		return nil, err
 	}
+	editor.segment = &editor.apply.memory.segment
+	stored.DecodeInto(editor.segment)
 	isModified, previousFlags := false, editor.segment.Flags
 	if change.GetFlagInconsistent() {
 		editor.segment.Flags |= record.InconsistentCoding
 	}
-	for encoded := range slices.Chunk(change.GetSlotChanges(), slotChangeSize) {
+	slotChanges := editor.apply.decodeSlotChanges(change.GetSlotChanges())
+	for index := range slotChanges {
 		var outcome SlotOutcome
-		switch action, slot := decodeSlotChange(encoded); action {
+		switch slot := &slotChanges[index]; slot.action {
 		case actionMarkLost, actionClearLost:
-			outcome = editor.setLost(slot.SlotRef, action == actionMarkLost)
+			outcome = editor.setLost(slot.SlotRef, slot.action == actionMarkLost)
 		case actionReplace:
 			outcome = editor.replaceHolder(slot)
 		case actionMarkResent:
@@ -161,6 +188,7 @@ func (editor *slotEditor) setLost(reference SlotRef, isLost bool) SlotOutcome {
 		*flags |= record.HasClearedSlot
 	}
 	slot.Lost = isLost
+	editor.subnets = nil
 	editor.layout = nil
 	editor.occupancy = nil
 	editor.hasMarkedLost = editor.hasMarkedLost || isLost
@@ -180,7 +208,7 @@ func (editor *slotEditor) markResent(reference SlotRef) SlotOutcome {
 	}
 }
 
-func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
+func (editor *slotEditor) replaceHolder(change *slotChange) SlotOutcome {
 	slot := &editor.segment.Slots[change.Number]
 	if !slot.IsEmpty() && slot.Alias == change.NewHolder && int(slot.Generation) == int(change.Generation)+1 {
 		editor.isRepetition = true
@@ -189,11 +217,7 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 	if change.SlotRef != NewSlotRef(editor.segment, change.Number) {
 		return SlotChanged
 	}
-	admitHolder := editor.admitHolder
-	if editor.apply.featureVersion < feature.Version4 {
-		admitHolder = editor.admitVersion3Holder
-	}
-	outcome := admitHolder(change)
+	outcome := editor.admitHolder(change)
 	if outcome == SlotApplied {
 		*slot = record.Slot{Alias: change.NewHolder, Generation: slot.Generation + 1}
 		editor.hasReplaced = true
@@ -202,11 +226,11 @@ func (editor *slotEditor) replaceHolder(change Replacement) SlotOutcome {
 }
 
 // checkReplacement applies the conditions that do not depend on the other slots.
-func (editor *slotEditor) checkReplacement(change Replacement) SlotOutcome {
+func (editor *slotEditor) checkReplacement(change *slotChange) SlotOutcome {
 	switch {
 	case editor.apply.now > editor.deadline:
 		return SlotDeadlinePassed
-	case !editor.apply.nodes.GetFacts(change.NewHolder).IsEligible():
+	case !change.newHolderFacts.IsEligible():
 		return SlotNodeIneligible
 	case editor.segment.Slots[change.Number].Generation == record.MaxGeneration:
 		return SlotGenerationExhausted
@@ -216,30 +240,57 @@ func (editor *slotEditor) checkReplacement(change Replacement) SlotOutcome {
 }
 
 // admitHolder accepts a replacement that adds a piece, or that moves a healthy one and lowers the segment's deficit.
-func (editor *slotEditor) admitHolder(change Replacement) SlotOutcome {
+func (editor *slotEditor) admitHolder(change *slotChange) SlotOutcome {
+	if editor.apply.featureVersion < feature.Version4 {
+		return editor.admitVersion3Holder(change)
+	}
 	if outcome := editor.checkReplacement(change); outcome != SlotApplied {
 		return outcome
 	}
-	nodes := editor.apply.nodes
-	if editor.layout == nil {
-		editor.layout = &editor.apply.layout
-		*editor.layout = editor.apply.goals.NewLayout()
-		var holders record.Holders
-		editor.segment.Slots.ReadHolders(&holders)
-		editor.layout.AddHealthyHolders(nodes, holders.GetAliases())
+	if editor.subnets == nil {
+		holders := editor.readHolders()
+		editor.subnets = &editor.apply.memory.subnets
+		editor.subnets.Reset(&editor.apply.goals, editor.apply.nodes, holders.GetAliases())
+		editor.mayHaveLostSlot = len(holders.GetLostAliases()) > 0
 	}
-	node := nodes.GetNode(change.NewHolder)
-	heldNumber, isHolder := editor.segment.FindSlot(node.Alias)
-	holdsOtherSlot := isHolder && heldNumber != change.Number
-	if editor.segment.Slots[change.Number].IsOnHealthyNode(nodes) {
-		if holdsOtherSlot || !editor.layout.MovePiece(nodes.GetNode(change.Holder), node) {
-			return SlotHealthy
-		}
-		return SlotApplied
+	node := editor.apply.nodes.GetNode(change.NewHolder)
+	if editor.segment.Slots[change.Number].IsOnHealthyNode(editor.apply.nodes) {
+		return editor.admitMove(change, node)
 	}
-	if holdsOtherSlot || !editor.layout.HasRoom(node) {
+	// An eligible node is healthy, so subnets has it unless its slot is lost.
+	holdsLostSlot := editor.mayHaveLostSlot && editor.holdsOtherSlot(change)
+	if holdsLostSlot || !editor.subnets.TryAddHolder(node) {
 		return SlotPlacementViolated
 	}
-	editor.layout.AddHolder(node)
+	if editor.layout != nil {
+		editor.layout.AddHolder(node)
+	}
 	return SlotApplied
+}
+
+// admitMove takes the change of a slot on a healthy node.
+func (editor *slotEditor) admitMove(change *slotChange, target *fleet.Node) SlotOutcome {
+	nodes := editor.apply.nodes
+	if editor.layout == nil {
+		editor.layout = &editor.apply.memory.layout
+		*editor.layout = editor.apply.goals.NewLayout()
+		editor.layout.AddHealthyHolders(nodes, editor.readHolders().GetAliases())
+	}
+	if editor.holdsOtherSlot(change) || !editor.layout.MovePiece(nodes.GetNode(change.Holder), target) {
+		return SlotHealthy
+	}
+	editor.subnets = nil
+	return SlotApplied
+}
+
+// readHolders returns memory that is valid until the next call.
+func (editor *slotEditor) readHolders() *record.Holders {
+	holders := &editor.apply.memory.holders
+	editor.segment.Slots.ReadHolders(holders)
+	return holders
+}
+
+func (editor *slotEditor) holdsOtherSlot(change *slotChange) bool {
+	heldNumber, isHolder := editor.segment.FindSlot(change.NewHolder)
+	return isHolder && heldNumber != change.Number
 }

@@ -99,23 +99,17 @@ func (apply *applier) admitHolders(slots *record.Slots) (pieceCount uint32, surv
 
 // writeSegment stores segment. mayNeedRepair is that of SegmentObserver.RecordWrite.
 func (apply *applier) writeSegment(segment *record.Segment, mayNeedRepair bool) error {
-	encoded, err := segment.Encode()
+	view, err := segment.EncodeInto(apply.memory.encodedSegment[:])
 	if err != nil {
 		return err
 	}
-	apply.store.Set(makeSegmentKey(segment.ID), encoded)
+	apply.store.Set(makeSegmentKey(segment.ID), view.GetBytes())
 	if err := apply.rewindRewrap(segment); err != nil {
 		return err
 	}
-	observer := apply.config.GetObserver()
-	if observer == nil {
-		return nil
+	if observer := apply.config.GetObserver(); observer != nil {
+		observer.RecordWrite(apply.config.Shard, view, mayNeedRepair)
 	}
-	view, err := record.NewView(segment.ID, encoded)
-	if err != nil {
-		return err
-	}
-	observer.RecordWrite(apply.config.Shard, view, mayNeedRepair)
 	return nil
 }
 

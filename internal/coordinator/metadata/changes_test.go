@@ -174,8 +174,8 @@ func TestGenerationDoesNotWrap(t *testing.T) {
 	segment.Slots[0] = record.Slot{Alias: 1, Generation: record.MaxGeneration, Lost: true}
 	machine := NewStateMachine(StateMachineConfig{})
 	shard.Reload(machine)
-	editor := slotEditor{apply: &applier{StateMachine: machine}, segment: segment}
-	if outcome := editor.replaceHolder(Replacement{NewSlotRef(segment, 0), 100}); outcome != SlotGenerationExhausted {
+	editor := newTestEditor(machine, 0, segment)
+	if outcome := editor.applyReplacement(Replacement{NewSlotRef(segment, 0), 100}); outcome != SlotGenerationExhausted {
 		t.Fatalf("outcome is %d, expected %d", outcome, SlotGenerationExhausted)
 	}
 }

@@ -102,12 +102,12 @@ func TestVettedReplacementsExceedTheCapsFromVersion3(t *testing.T) {
 		segment := shard.createSegment(ids.TotalPieces)
 		machine := NewStateMachine(StateMachineConfig{})
 		shard.Reload(machine)
-		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: version}, segment: segment}
+		editor := newTestEditor(machine, version, segment)
 		// These are the slots of 6 unvetted and 10 vetted holders.
 		clear(segment.Slots[40:56])
 		replacedCount := 0
 		for number := ids.PieceNumber(40); number < 56; number++ {
-			if editor.replaceHolder(Replacement{NewSlotRef(segment, number), 60 + ids.NodeAlias(number)}) == SlotApplied {
+			if editor.applyReplacement(Replacement{NewSlotRef(segment, number), 60 + ids.NodeAlias(number)}) == SlotApplied {
 				replacedCount++
 			}
 		}
@@ -184,10 +184,10 @@ func TestHealthySlotsMoveToVettedNodesWithinTheRules(t *testing.T) {
 		for number := range test.pieceCount {
 			segment.Slots[number].Alias = ids.NodeAlias(ids.TotalPieces - number)
 		}
-		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: test.version}, segment: segment}
+		editor := newTestEditor(machine, test.version, segment)
 		replacedCount := 0
 		for number := ids.PieceNumber(10); number < 50; number++ {
-			if editor.replaceHolder(Replacement{NewSlotRef(segment, number), 100 + ids.NodeAlias(number)}) == SlotApplied {
+			if editor.applyReplacement(Replacement{NewSlotRef(segment, number), 100 + ids.NodeAlias(number)}) == SlotApplied {
 				replacedCount++
 			}
 		}
@@ -260,10 +260,10 @@ func TestHealthySlotsLeaveAnUncappedRegionFromVersion3(t *testing.T) {
 		for number := range segment.Slots {
 			segment.Slots[number].Alias = ids.NodeAlias(number + 1)
 		}
-		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: version}, segment: segment}
+		editor := newTestEditor(machine, version, segment)
 		replacedCount := 0
 		for number := range ids.PieceNumber(40) {
-			if editor.replaceHolder(Replacement{NewSlotRef(segment, number), 101 + ids.NodeAlias(number)}) == SlotApplied {
+			if editor.applyReplacement(Replacement{NewSlotRef(segment, number), 101 + ids.NodeAlias(number)}) == SlotApplied {
 				replacedCount++
 			}
 		}

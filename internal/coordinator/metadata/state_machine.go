@@ -7,6 +7,7 @@ package metadata
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -49,8 +50,6 @@ type StateMachine struct {
 	// goals apply from feature.Version4 on, and rules before.
 	goals placement.Goals
 	rules version3.Rules
-	// layout is the memory of slotEditor.layout.
-	layout placement.Layout
 	// survivalRulesSince and trashLifetime are the fields of shardpb.FleetRow.
 	survivalRulesSince clustertime.Time
 	trashLifetime      time.Duration
@@ -104,12 +103,26 @@ func (machine *StateMachine) Load(store kv.Reader) error {
 // itself, about 8 GiB of segments. Timers delete the rest.
 const inlineDeleteRows = 128
 
+// applyMemory is overwritten for each segment. The shards share it through applyMemoryPool, so that it stays in
+// the processor's cache.
+type applyMemory struct {
+	segment        record.Segment
+	encodedSegment [record.MaxEncodedSize]byte
+	slotChanges    []slotChange
+	holders        record.Holders
+	subnets        placement.SubnetSet
+	layout         placement.Layout
+}
+
+var applyMemoryPool = sync.Pool{New: func() any { return &applyMemory{} }}
+
 // applier applies one entry. A transaction has no rollback, so each method
 // returns a rejection only before its first write.
 type applier struct {
 	*StateMachine
-	store kv.Transaction
-	now   clustertime.Time
+	store  kv.Transaction
+	memory *applyMemory
+	now    clustertime.Time
 	// featureVersion is the group's feature version at the entry.
 	featureVersion uint32
 	recoveryEpoch  uint64
@@ -125,8 +138,11 @@ type applier struct {
 
 // Apply implements replication.StateMachine. The result is a *shardpb.Result.
 func (machine *StateMachine) Apply(transaction kv.Transaction, entry replication.Entry) (any, error) {
+	memory := applyMemoryPool.Get().(*applyMemory)
+	defer applyMemoryPool.Put(memory)
 	apply := &applier{
 		StateMachine:   machine,
+		memory:         memory,
 		store:          transaction,
 		now:            entry.Time,
 		featureVersion: entry.FeatureVersion,

@@ -41,10 +41,10 @@ func (apply *applier) admitVersion3Holders(slots *record.Slots) (pieceCount uint
 }
 
 // admitVersion3Holder is admitHolder below feature.Version4.
-func (editor *slotEditor) admitVersion3Holder(change Replacement) SlotOutcome {
+func (editor *slotEditor) admitVersion3Holder(change *slotChange) SlotOutcome {
 	node := editor.apply.nodes.GetNode(change.NewHolder)
 	isRestoringMove := node != nil && editor.isRestoringMove(change.Number, node)
-	if !isRestoringMove && editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change) {
+	if !isRestoringMove && editor.isSlotHealthy(change.Number) && !editor.isVettingMove(change.Replacement) {
 		return SlotHealthy
 	}
 	if outcome := editor.checkReplacement(change); outcome != SlotApplied {

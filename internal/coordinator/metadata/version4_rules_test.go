@@ -33,9 +33,9 @@ func TestHealthySlotsLeaveARegionBeyondItsCapFromVersion4(t *testing.T) {
 				version, len(plan.Slots), isQueued, expectsMoves)
 		}
 		machine := newMachineWithRow(view.Nodes, encodeGoals(assessor.GetGoals(), version))
-		editor := slotEditor{apply: &applier{StateMachine: machine, featureVersion: version}, segment: segment}
+		editor := newTestEditor(machine, version, segment)
 		for index, target := range plan.SelectTargets(&segment.Slots, assessor.GetSelector(), rand.New(rand.NewPCG(1, 1))) {
-			outcome := editor.replaceHolder(Replacement{NewSlotRef(segment, plan.Slots[index]), target.Alias})
+			outcome := editor.applyReplacement(Replacement{NewSlotRef(segment, plan.Slots[index]), target.Alias})
 			if expectsMoves && outcome != SlotApplied {
 				t.Errorf("version %d: move %d has the outcome %v, expected it to be applied", version, index, outcome)
 			}

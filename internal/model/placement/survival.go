@@ -44,14 +44,17 @@ type location struct {
 const noDomain = uint64(fleet.NoOwner)
 
 func getLocation(node *fleet.Node, hasSubnetRule bool) location {
-	result := location{
-		subnet: uint64(node.Alias), owner: uint64(node.Owner), alias: node.Alias, region: getRegionKey(node.Region),
-		isUnvetted: node.Facts.HasAny(fleet.Unvetted),
+	return location{
+		subnet: getSubnetKey(node, hasSubnetRule), owner: uint64(node.Owner), alias: node.Alias,
+		region: getRegionKey(node.Region), isUnvetted: node.Facts.HasAny(fleet.Unvetted),
 	}
+}
+
+func getSubnetKey(node *fleet.Node, hasSubnetRule bool) uint64 {
 	if hasSubnetRule {
-		result.subnet = uint64(node.Subnet)
+		return uint64(node.Subnet)
 	}
-	return result
+	return uint64(node.Alias)
 }
 
 func getRegionKey(region fleet.RegionID) uint16 { return uint16(region) + 1 }
@@ -140,7 +143,7 @@ func (goals Goals) NewLayout() Layout { return Layout{goals: goals} }
 
 // HasRoom reports whether node would add a piece, because neither it nor its subnet holds one.
 func (layout *Layout) HasRoom(node *fleet.Node) bool {
-	return layout.subnets.GetCount(layout.locate(node).subnet) == 0
+	return layout.subnets.GetCount(getSubnetKey(node, layout.goals.DistinctSubnets)) == 0
 }
 
 // HasOwnerRoom reports whether the owner of node is below its cap.
@@ -153,6 +156,10 @@ func (layout *Layout) AddHolder(node *fleet.Node) { layout.addLocation(layout.lo
 
 // AddHealthyHolders adds those of aliases that name a healthy node.
 func (layout *Layout) AddHealthyHolders(nodes *fleet.Table, aliases []ids.NodeAlias) {
+	visitHealthyNodes(nodes, aliases, layout.AddHolder)
+}
+
+func visitHealthyNodes(nodes *fleet.Table, aliases []ids.NodeAlias, visit func(*fleet.Node)) {
 	// The first loop has no unpredictable branch, so that the processor overlaps its cache misses.
 	var facts [ids.TotalPieces]fleet.Facts
 	for chunk := range slices.Chunk(aliases, len(facts)) {
@@ -161,7 +168,7 @@ func (layout *Layout) AddHealthyHolders(nodes *fleet.Table, aliases []ids.NodeAl
 		}
 		for index, alias := range chunk {
 			if facts[index].IsHealthy() {
-				layout.AddHolder(nodes.GetNode(alias))
+				visit(nodes.GetNode(alias))
 			}
 		}
 	}

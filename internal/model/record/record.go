@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
@@ -31,6 +32,8 @@ const (
 	MaxResentGeneration = MaxGeneration / 2
 	// MaxWrappedKeySize is the limit of Segment.WrappedKey in bytes.
 	MaxWrappedKeySize = 255
+	// MaxEncodedSize is the size in bytes of a record with such a key.
+	MaxEncodedSize = offsetWrappedKey + MaxWrappedKeySize
 )
 
 // Byte offsets of the fields. Integers are little-endian.
@@ -113,11 +116,21 @@ type Segment struct {
 
 // Encode returns the stored form of the segment, or ErrMalformed.
 func (segment *Segment) Encode() ([]byte, error) {
+	view, err := segment.EncodeInto(nil)
+	return view.encoded, err
+}
+
+// EncodeInto is Encode that overwrites buffer if its capacity suffices.
+func (segment *Segment) EncodeInto(buffer []byte) (View, error) {
 	if len(segment.WrappedKey) > MaxWrappedKeySize {
-		return nil, fmt.Errorf("segment %s: wrapped key has %d bytes, expected at most %d: %w",
+		return View{}, fmt.Errorf("segment %s: wrapped key has %d bytes, expected at most %d: %w",
 			segment.ID, len(segment.WrappedKey), MaxWrappedKeySize, ErrMalformed)
 	}
-	encoded := make([]byte, offsetWrappedKey+len(segment.WrappedKey))
+	if err := segment.validateSlots(); err != nil {
+		return View{}, err
+	}
+	size := offsetWrappedKey + len(segment.WrappedKey)
+	encoded := slices.Grow(buffer[:0], size)[:size]
 	encoded[offsetVersion] = FormatVersion
 	encoded[offsetRequiredPieces] = ids.RequiredPieces
 	encoded[offsetTotalPieces] = ids.TotalPieces
@@ -128,24 +141,19 @@ func (segment *Segment) Encode() ([]byte, error) {
 	binary.LittleEndian.PutUint64(encoded[offsetAccount:], uint64(segment.Account))
 	binary.LittleEndian.PutUint64(encoded[offsetBucket:], uint64(segment.Bucket))
 	copy(encoded[offsetRoot:], segment.Root[:])
-	for number, slot := range segment.Slots {
-		if err := validateSlot(segment.ID, number, slot); err != nil {
-			return nil, err
-		}
+	slots := (*[slotsSize]byte)(encoded[offsetSlots:])
+	for number, slot := range &segment.Slots {
 		word := uint64(slot.Alias) | uint64(slot.Generation)<<(aliasBits+1)
 		if slot.Lost {
 			word |= lostBit
 		}
-		field := encoded[offsetSlots+number*slotSize:]
+		field := slots[number*slotSize : (number+1)*slotSize]
 		binary.LittleEndian.PutUint32(field, uint32(word))
 		field[4] = byte(word >> 32)
 	}
 	encoded[offsetWrappedKeySize] = byte(len(segment.WrappedKey))
 	copy(encoded[offsetWrappedKey:], segment.WrappedKey)
-	if _, err := NewView(segment.ID, encoded); err != nil {
-		return nil, err
-	}
-	return encoded, nil
+	return NewView(segment.ID, encoded)
 }
 
 // Decode parses encoded into a Segment that does not alias it.
@@ -155,17 +163,17 @@ func Decode(id ids.SegmentID, encoded []byte) (*Segment, error) {
 		return nil, err
 	}
 	segment := view.ToSegment()
-	for number, slot := range segment.Slots {
-		if err := validateSlot(id, number, slot); err != nil {
-			return nil, err
-		}
+	if err := segment.validateSlots(); err != nil {
+		return nil, err
 	}
 	return segment, nil
 }
 
-func validateSlot(id ids.SegmentID, number int, slot Slot) error {
-	if slot.Alias > MaxAlias || slot.Generation > MaxGeneration || (slot.IsEmpty() && slot != Slot{}) {
-		return fmt.Errorf("segment %s: slot %d is %+v: %w", id, number, slot, ErrMalformed)
+func (segment *Segment) validateSlots() error {
+	for number, slot := range &segment.Slots {
+		if slot.Alias > MaxAlias || slot.Generation > MaxGeneration || (slot.IsEmpty() && slot != Slot{}) {
+			return fmt.Errorf("segment %s: slot %d is %+v: %w", segment.ID, number, slot, ErrMalformed)
+		}
 	}
 	return nil
 }

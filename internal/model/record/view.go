@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -94,7 +93,11 @@ func (view View) EncodeWithKey(wrappedKey []byte) []byte {
 
 // GetSlot returns the slot of piece number, which must be below ids.TotalPieces.
 func (view View) GetSlot(number ids.PieceNumber) Slot {
-	field := view.getSlots()[int(number)*slotSize:]
+	return decodeSlot(view.getSlots(), int(number))
+}
+
+func decodeSlot(slots *[slotsSize]byte, number int) Slot {
+	field := slots[number*slotSize : (number+1)*slotSize]
 	word := binary.LittleEndian.Uint32(field)
 	return Slot{
 		Alias:      ids.NodeAlias(word) & MaxAlias,
@@ -108,19 +111,27 @@ func (view View) getSlots() *[slotsSize]byte { return (*[slotsSize]byte)(view.en
 
 // ToSegment returns a decoded copy that does not alias the view.
 func (view View) ToSegment() *Segment {
-	segment := &Segment{
-		ID:            view.id,
-		Flags:         view.GetFlags(),
-		ShareSize:     view.GetShareSize(),
-		PlaintextSize: view.GetPlaintextSize(),
-		PieceSize:     view.GetPieceSize(),
-		Account:       view.GetAccount(),
-		Bucket:        view.GetBucket(),
-		Root:          view.GetRoot(),
-		WrappedKey:    bytes.Clone(view.GetWrappedKey()),
-	}
-	for number := range segment.Slots {
-		segment.Slots[number] = view.GetSlot(ids.PieceNumber(number))
-	}
+	segment := &Segment{}
+	view.DecodeInto(segment)
 	return segment
+}
+
+// DecodeInto is ToSegment that overwrites segment, and reuses the memory of its WrappedKey.
+func (view View) DecodeInto(segment *Segment) {
+	segment.ID = view.id
+	segment.Flags = view.GetFlags()
+	segment.ShareSize = view.GetShareSize()
+	segment.PlaintextSize = view.GetPlaintextSize()
+	segment.PieceSize = view.GetPieceSize()
+	segment.Account = view.GetAccount()
+	segment.Bucket = view.GetBucket()
+	segment.Root = view.GetRoot()
+	if segment.WrappedKey == nil {
+		segment.WrappedKey = []byte{}
+	}
+	segment.WrappedKey = append(segment.WrappedKey[:0], view.GetWrappedKey()...)
+	slots := view.getSlots()
+	for number := range segment.Slots {
+		segment.Slots[number] = decodeSlot(slots, number)
+	}
 }
