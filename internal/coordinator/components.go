@@ -91,6 +91,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		ReportSuspect:      suspects.ReportStripes,
 		SynchronizeControl: controlServer.Synchronize,
 		NewLossAssessor:    state.NewLossAssessor,
+		GetUploadGraces:    controlServer.GetUploadGraces,
 		IsApplyBehind:      host.IsApplyBehind,
 	})
 	auditShards := auditshard.NewServer(host, with.machines.audits.ListSampleRequests)

@@ -1757,6 +1757,10 @@ type Sweep struct {
 	UploadGraceNanos int64 `protobuf:"varint,2,opt,name=upload_grace_nanos,json=uploadGraceNanos,proto3" json:"upload_grace_nanos,omitempty"`
 	// No stream expires within this time after its last segment.
 	StreamGraceNanos int64 `protobuf:"varint,3,opt,name=stream_grace_nanos,json=streamGraceNanos,proto3" json:"stream_grace_nanos,omitempty"`
+	// If set, the sweep stops before it expires an upload whose bucket is not in bucket_grace_nanos.
+	RequiresBucketGrace bool `protobuf:"varint,4,opt,name=requires_bucket_grace,json=requiresBucketGrace,proto3" json:"requires_bucket_grace,omitempty"`
+	// By bucket ID, the time for which a suspension of the account still keeps the uploads.
+	BucketGraceNanos map[uint64]int64 `protobuf:"bytes,5,rep,name=bucket_grace_nanos,json=bucketGraceNanos,proto3" json:"bucket_grace_nanos,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1810,6 +1814,20 @@ func (x *Sweep) GetStreamGraceNanos() int64 {
 		return x.StreamGraceNanos
 	}
 	return 0
+}
+
+func (x *Sweep) GetRequiresBucketGrace() bool {
+	if x != nil {
+		return x.RequiresBucketGrace
+	}
+	return false
+}
+
+func (x *Sweep) GetBucketGraceNanos() map[uint64]int64 {
+	if x != nil {
+		return x.BucketGraceNanos
+	}
+	return nil
 }
 
 // AdoptPieces lists pieces that only lost entries had listed. Its proposer has verified them.
@@ -2591,11 +2609,16 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12N\n" +
 	"\rconfiguration\x18\x02 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\"*\n" +
 	"\vAbortStream\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"\x80\x01\n" +
+	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"\xd6\x02\n" +
 	"\x05Sweep\x12\x1b\n" +
 	"\trow_limit\x18\x01 \x01(\rR\browLimit\x12,\n" +
 	"\x12upload_grace_nanos\x18\x02 \x01(\x03R\x10uploadGraceNanos\x12,\n" +
-	"\x12stream_grace_nanos\x18\x03 \x01(\x03R\x10streamGraceNanos\"G\n" +
+	"\x12stream_grace_nanos\x18\x03 \x01(\x03R\x10streamGraceNanos\x122\n" +
+	"\x15requires_bucket_grace\x18\x04 \x01(\bR\x13requiresBucketGrace\x12[\n" +
+	"\x12bucket_grace_nanos\x18\x05 \x03(\v2-.nimbara.shard.v1.Sweep.BucketGraceNanosEntryR\x10bucketGraceNanos\x1aC\n" +
+	"\x15BucketGraceNanosEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"G\n" +
 	"\vAdoptPieces\x128\n" +
 	"\tadoptions\x18\x01 \x03(\v2\x1a.nimbara.shard.v1.AdoptionR\tadoptions\"\xe2\x01\n" +
 	"\bAdoption\x12\x1d\n" +
@@ -2641,7 +2664,7 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_shardpb_commands_proto_goTypes = []any{
 	(ExpireVersions_Action)(0),             // 0: nimbara.shard.v1.ExpireVersions.Action
 	(SetSeal_Action)(0),                    // 1: nimbara.shard.v1.SetSeal.Action
@@ -2673,14 +2696,15 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*DeleteObjects_Target)(nil),           // 27: nimbara.shard.v1.DeleteObjects.Target
 	(*ExpireVersions_Target)(nil),          // 28: nimbara.shard.v1.ExpireVersions.Target
 	(*ChangeSegments_Segment)(nil),         // 29: nimbara.shard.v1.ChangeSegments.Segment
-	(*metadatapb.BucketConfiguration)(nil), // 30: nimbara.metadata.v1.BucketConfiguration
-	(*metadatapb.Checksum)(nil),            // 31: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),          // 32: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),          // 33: nimbara.metadata.v1.Conditions
-	(*metadatapb.SourceVersion)(nil),       // 34: nimbara.metadata.v1.SourceVersion
-	(*metadatapb.Lock)(nil),                // 35: nimbara.metadata.v1.Lock
-	(*metadatapb.CompletedPart)(nil),       // 36: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                       // 37: nimbara.shard.v1.FleetRow
+	nil,                                    // 30: nimbara.shard.v1.Sweep.BucketGraceNanosEntry
+	(*metadatapb.BucketConfiguration)(nil), // 31: nimbara.metadata.v1.BucketConfiguration
+	(*metadatapb.Checksum)(nil),            // 32: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),          // 33: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),          // 34: nimbara.metadata.v1.Conditions
+	(*metadatapb.SourceVersion)(nil),       // 35: nimbara.metadata.v1.SourceVersion
+	(*metadatapb.Lock)(nil),                // 36: nimbara.metadata.v1.Lock
+	(*metadatapb.CompletedPart)(nil),       // 37: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                       // 38: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
@@ -2704,38 +2728,39 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	14, // 18: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
 	8,  // 19: nimbara.shard.v1.Mutation.lock_object:type_name -> nimbara.shard.v1.LockObject
 	9,  // 20: nimbara.shard.v1.Mutation.expire_versions:type_name -> nimbara.shard.v1.ExpireVersions
-	30, // 21: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	31, // 21: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
 	4,  // 22: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	31, // 23: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	32, // 24: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	33, // 25: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	34, // 26: nimbara.shard.v1.CommitObject.source:type_name -> nimbara.metadata.v1.SourceVersion
+	32, // 23: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	33, // 24: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	34, // 25: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	35, // 26: nimbara.shard.v1.CommitObject.source:type_name -> nimbara.metadata.v1.SourceVersion
 	27, // 27: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	35, // 28: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
+	36, // 28: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
 	28, // 29: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
-	32, // 30: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	33, // 31: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	31, // 32: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	32, // 33: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	31, // 34: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	33, // 30: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	34, // 31: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	32, // 32: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	33, // 33: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	32, // 34: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
 	4,  // 35: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	31, // 36: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	36, // 37: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	31, // 38: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	33, // 39: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	32, // 36: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	37, // 37: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	32, // 38: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	34, // 39: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
 	29, // 40: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	37, // 41: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	38, // 41: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
 	1,  // 42: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	30, // 43: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	22, // 44: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	26, // 45: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
-	33, // 46: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	0,  // 47: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	31, // 43: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	30, // 44: nimbara.shard.v1.Sweep.bucket_grace_nanos:type_name -> nimbara.shard.v1.Sweep.BucketGraceNanosEntry
+	22, // 45: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	26, // 46: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
+	34, // 47: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	0,  // 48: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -2777,7 +2802,7 @@ func file_shardpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1162,16 +1162,18 @@ type Result struct {
 	Part   *metadatapb.Part   `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
 	// One byte per deleted key or per changed slot.
 	Outcomes []byte `protobuf:"bytes,7,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Set by Sweep if it stopped at its row limit.
+	// Set by Sweep if it has left due timers.
 	HasMore bool `protobuf:"varint,8,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// Set by FleetDelta.
 	FleetEpoch uint64 `protobuf:"varint,9,opt,name=fleet_epoch,json=fleetEpoch,proto3" json:"fleet_epoch,omitempty"`
 	// As in DeleteObjectsResponse.
 	DeleteMarkerIds []string `protobuf:"bytes,10,rep,name=delete_marker_ids,json=deleteMarkerIds,proto3" json:"delete_marker_ids,omitempty"`
 	// Set by ExpireVersions.
-	ExpiredCount  uint32 `protobuf:"varint,30,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiredCount uint32 `protobuf:"varint,30,opt,name=expired_count,json=expiredCount,proto3" json:"expired_count,omitempty"`
+	// Set by a Sweep with requires_bucket_grace: the buckets of the due uploads among the timers that it has left.
+	UploadBucketIds []uint64 `protobuf:"varint,31,rep,packed,name=upload_bucket_ids,json=uploadBucketIds,proto3" json:"upload_bucket_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1279,6 +1281,13 @@ func (x *Result) GetExpiredCount() uint32 {
 		return x.ExpiredCount
 	}
 	return 0
+}
+
+func (x *Result) GetUploadBucketIds() []uint64 {
+	if x != nil {
+		return x.UploadBucketIds
+	}
+	return nil
 }
 
 // HistoryRow records the last restore or override of the shard.
@@ -1564,7 +1573,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x11segments_repaired\x18\x01 \x01(\x04R\x10segmentsRepaired\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xa7\x03\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xd3\x03\n" +
 	"\x06Result\x129\n" +
 	"\trejection\x18\x01 \x01(\x0e2\x1b.nimbara.shard.v1.RejectionR\trejection\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1c\n" +
@@ -1579,7 +1588,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"fleetEpoch\x12*\n" +
 	"\x11delete_marker_ids\x18\n" +
 	" \x03(\tR\x0fdeleteMarkerIds\x12#\n" +
-	"\rexpired_count\x18\x1e \x01(\rR\fexpiredCount\"R\n" +
+	"\rexpired_count\x18\x1e \x01(\rR\fexpiredCount\x12*\n" +
+	"\x11upload_bucket_ids\x18\x1f \x03(\x04R\x0fuploadBucketIds\"R\n" +
 	"\n" +
 	"HistoryRow\x12%\n" +
 	"\x0erecovery_epoch\x18\x01 \x01(\x04R\rrecoveryEpoch\x12\x1d\n" +

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -70,5 +71,31 @@ func TestClocksThatReturnWrongFromAnOutageAdvanceNoNewDate(t *testing.T) {
 	}
 	if offset := control.state.GetTrustedClockOffset(control.group.GetTime()); offset != 0 {
 		t.Errorf("the trusted offset is %s, expected 0", offset)
+	}
+}
+
+func TestUploadsHaveAWholeTimeoutAfterASuspension(t *testing.T) {
+	const timeout = 7 * time.Hour
+	control := newFixture(t, 0)
+	control.expectResult(nil, &pb.CreateAccount{Name: "acme"})
+	control.expectResult(nil, &pb.CreateBucket{AccountId: control.state.FindAccount("acme").Id, Name: "photos"})
+	bucket := ids.BucketID(control.state.FindBucket("photos").Id)
+	for index, event := range []struct {
+		isSuspended        bool
+		duration, expected time.Duration
+	}{
+		{false, time.Hour, 0},
+		{true, 2 * timeout, timeout},
+		{false, time.Hour, timeout - time.Hour},
+		{false, timeout, 0},
+	} {
+		control.expectResult(nil, &pb.UpdateAccount{Name: "acme", Suspended: &event.isSuspended})
+		control.group.AdvanceTime(event.duration)
+		if actual := control.state.GetUploadGrace(bucket, timeout, control.group.GetTime()); actual != event.expected {
+			t.Errorf("the grace after event %d is %s, expected %s", index, actual, event.expected)
+		}
+	}
+	if grace := control.state.GetUploadGrace(bucket+1, timeout, control.group.GetTime()); grace != 0 {
+		t.Errorf("the grace of a deleted bucket is %s, expected 0", grace)
 	}
 }

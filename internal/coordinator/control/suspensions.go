@@ -1,7 +1,11 @@
 package control
 
 import (
+	"time"
+
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
@@ -35,5 +39,19 @@ func recordSuspension(account *controlpb.Account, now int64) {
 	if len(account.Suspensions) > maxSuspensionCount {
 		account.Suspensions[1].StartedAt = account.Suspensions[0].StartedAt
 		account.Suspensions = account.Suspensions[1:]
+	}
+}
+
+// GetUploadGrace returns the time after now for which no multipart upload of bucket expires. Its owner can add no
+// part during a suspension, and has a whole timeout after it.
+func (state *State) GetUploadGrace(id ids.BucketID, timeout time.Duration, now clustertime.Time) time.Duration {
+	account := state.GetAccount(ids.AccountID(state.GetBucket(id).GetAccountId()))
+	switch count := len(account.GetSuspensions()); {
+	case account != nil && !IsAccountServed(account):
+		return timeout
+	case count == 0:
+		return 0
+	default:
+		return max(0, timeout-now.Sub(clustertime.Time(account.Suspensions[count-1].EndedAt)))
 	}
 }

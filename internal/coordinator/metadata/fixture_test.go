@@ -32,6 +32,8 @@ type testShard struct {
 	t      testing.TB
 	nodes  *fleet.Table
 	lastID uint64
+	// uploadGraces is the result of getUploadGraces, by bucket.
+	uploadGraces map[ids.BucketID]time.Duration
 }
 
 func newTestShard(t testing.TB) *testShard {
@@ -214,8 +216,16 @@ func (shard *testShard) sweepWithTimeoutAfter(timeout, duration time.Duration) {
 	shard.AdvanceTime(duration)
 	for range 4 {
 		shard.AdvanceTime(time.Nanosecond)
-		shard.expectError(proposeSweeps(context.Background(), shard, values), nil)
+		shard.expectError(proposeSweeps(context.Background(), shard, values, shard.getUploadGraces), nil)
 	}
+}
+
+func (shard *testShard) getUploadGraces(_ context.Context, bucketIDs []uint64, _ time.Duration) map[uint64]int64 {
+	graceNanos := map[uint64]int64{}
+	for _, id := range bucketIDs {
+		graceNanos[id] = int64(shard.uploadGraces[ids.BucketID(id)])
+	}
+	return graceNanos
 }
 
 func (shard *testShard) countRows(tables ...table) (count int) {

@@ -22,7 +22,7 @@ func TestReplayAtTheDeadlineDoesNotReviveAnObject(t *testing.T) {
 	shard.expectMutation(put, nil)
 	shard.expectMutation(shard.newDelete("key"), nil)
 	shard.AdvanceTime(ticketTTL)
-	shard.expectError(proposeSweeps(t.Context(), shard, settings.Values{}), nil)
+	shard.expectError(proposeSweeps(t.Context(), shard, settings.Values{}, shard.getUploadGraces), nil)
 	shard.expectMutation(put, nil)
 	shard.sweepAfter(0)
 	shard.expectMutation(put, objecterror.ErrTicketExpired)

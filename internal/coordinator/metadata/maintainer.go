@@ -12,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
@@ -33,9 +34,15 @@ const (
 	sweepRowLimit = 1024
 )
 
+// UploadGraceFunc returns the shardpb.Sweep.BucketGraceNanos of every one of bucketIDs, for the multipart timeout.
+type UploadGraceFunc func(ctx context.Context, bucketIDs []uint64, timeout time.Duration) map[uint64]int64
+
 // Maintainer runs the leader loops of the shards: one copies fleet changes into a
 // shard's log, and one runs its due timers.
 type Maintainer struct {
+	// GetUploadGraces is set before Run. If it is nil, no suspension keeps an upload.
+	GetUploadGraces UploadGraceFunc
+
 	groups replication.Groups
 	fleet  fleet.Source
 	// goals has a new pointer only for different goals. They may lag the view, so a delta may have earlier ones.
@@ -166,7 +173,7 @@ func (maintainer *Maintainer) feedFleet(ctx context.Context, shard ids.ShardID) 
 func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID) {
 	for poll.SleepFor(ctx, sweepInterval) == nil {
 		view, _ := maintainer.fleet.GetView()
-		err := proposeSweeps(ctx, maintainer.groups.GetGroup(shard.Group()), view.Settings)
+		err := proposeSweeps(ctx, maintainer.groups.GetGroup(shard.Group()), view.Settings, maintainer.GetUploadGraces)
 		if err != nil && ctx.Err() == nil {
 			maintainer.logger.Warn("failed to sweep a shard", "shard", shard, "error", err)
 		}
@@ -175,10 +182,11 @@ func (maintainer *Maintainer) sweepShard(ctx context.Context, shard ids.ShardID)
 
 // proposeSweeps runs the due timers of a shard's group in entries of bounded size. It
 // proposes nothing if none is due, unless the clock needs a checkpoint.
-func proposeSweeps(ctx context.Context, group replication.Group, values settings.Values) error {
+func proposeSweeps(ctx context.Context, group replication.Group, values settings.Values, getUploadGraces UploadGraceFunc) error {
 	sweep := &shardpb.Sweep{RowLimit: sweepRowLimit}
 	sweep.UploadGraceNanos = int64(settings.UploadMultipartTimeout.Get(values))
 	sweep.StreamGraceNanos = int64(settings.UploadStreamTimeout.Get(values))
+	sweep.RequiresBucketGrace = getUploadGraces != nil && group.GetFeatureVersion() >= feature.Version5
 	var hasMore bool
 	err := group.Read(ctx, func(store kv.Reader, now clustertime.Time) (err error) {
 		_, hasMore, err = readDueTimers(store, now, 0)
@@ -191,6 +199,10 @@ func proposeSweeps(ctx context.Context, group replication.Group, values settings
 		var result *shardpb.Result
 		result, err = Propose(ctx, group, &shardpb.Command{Command: &shardpb.Command_Sweep{Sweep: sweep}})
 		hasMore = result.GetHasMore()
+		sweep.BucketGraceNanos = nil
+		if bucketIDs := result.GetUploadBucketIds(); len(bucketIDs) > 0 {
+			sweep.BucketGraceNanos = getUploadGraces(ctx, bucketIDs, time.Duration(sweep.UploadGraceNanos))
+		}
 	}
 	return err
 }

@@ -72,15 +72,19 @@ func (apply *applier) sweepTimers(rowLimit int) (*shardpb.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	result := &shardpb.Result{HasMore: hasMore}
 	var cursor []byte
-	for _, timer := range timers {
+	for index, timer := range timers {
 		cursor = timer.key
 		isDone, err := apply.runTimer(timer)
 		if err != nil {
 			return nil, err
 		}
 		if !isDone {
-			hasMore = true
+			result.HasMore = true
+			if apply.sweep.GetRequiresBucketGrace() {
+				result.UploadBucketIds = listUploadBuckets(timers[index:])
+			}
 			break
 		}
 		apply.store.Delete(timer.key)
@@ -89,7 +93,18 @@ func (apply *applier) sweepTimers(rowLimit int) (*shardpb.Result, error) {
 	if cursor != nil {
 		apply.store.Set(timerCursorKey, cursor)
 	}
-	return &shardpb.Result{HasMore: hasMore}, nil
+	return result, nil
+}
+
+func listUploadBuckets(timers []rawRow) (bucketIDs []uint64) {
+	for _, timer := range timers {
+		if kind, _ := parseTimerKey(timer.key); kind == timerUploadExpiry {
+			bucket, _ := parseName(timer.value)
+			bucketIDs = append(bucketIDs, uint64(bucket))
+		}
+	}
+	slices.Sort(bucketIDs)
+	return slices.Compact(bucketIDs)
 }
 
 func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
@@ -116,15 +131,29 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 		}
 		return true, apply.abortStream(id)
 	case timerUploadExpiry:
-		upload, err := readRow[shardpb.UploadRow](apply.store, timer.value)
-		expiresAt := extendExpiry(upload.GetExpiresAt(), upload.GetActiveAt(), apply.sweep.GetUploadGraceNanos())
-		expiresAt = max(expiresAt, int64(apply.uploadGraceEnd))
-		if err != nil || upload == nil || apply.postponeTimer(timer, expiresAt) {
-			return true, err
-		}
-		return true, apply.deleteUpload(timer.value)
+		return apply.expireUpload(timer)
 	default:
 		return apply.continueDeletion(kind, id)
+	}
+}
+
+func (apply *applier) expireUpload(timer rawRow) (isDone bool, err error) {
+	upload, err := readRow[shardpb.UploadRow](apply.store, timer.value)
+	expiresAt := extendExpiry(upload.GetExpiresAt(), upload.GetActiveAt(), apply.sweep.GetUploadGraceNanos())
+	expiresAt = max(expiresAt, int64(apply.uploadGraceEnd))
+	if err != nil || upload == nil || apply.postponeTimer(timer, expiresAt) {
+		return true, err
+	}
+	bucket, _ := parseName(timer.value)
+	graceNanos, isListed := apply.sweep.GetBucketGraceNanos()[uint64(bucket)]
+	switch {
+	case !isListed && apply.sweep.GetRequiresBucketGrace():
+		return false, nil
+	case graceNanos > 0:
+		apply.postponeTimer(timer, int64(apply.addTimeout(time.Duration(graceNanos))))
+		return true, nil
+	default:
+		return true, apply.deleteUpload(timer.value)
 	}
 }
 

@@ -63,6 +63,8 @@ type Config struct {
 	// calls of administrators use it and NewLossAssessor.
 	SynchronizeControl func(context.Context) error
 	NewLossAssessor    func(answeringAliases []uint32) *control.LossAssessor
+	// GetUploadGraces is that of metadata.Maintainer.
+	GetUploadGraces metadata.UploadGraceFunc
 	// IsApplyBehind, if not nil, is that of replication.Host.
 	IsApplyBehind func() bool
 	// ReportSuspect, if not nil, receives the pieces that customers report, within a
@@ -92,9 +94,11 @@ type Server struct {
 
 // NewServer returns the server of one coordinator.
 func NewServer(config Config) *Server {
+	maintainer := metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger)
+	maintainer.GetUploadGraces = config.GetUploadGraces
 	return &Server{
 		config:       config,
-		maintainer:   metadata.NewMaintainer(config.Groups, config.Fleet, config.Logger),
+		maintainer:   maintainer,
 		holders:      newHolderCache(config.Fleet, config.Keys),
 		keyWrappers:  segment.NewKeyWrappers(config.MasterKeys),
 		tickets:      newTicketSigner(config.MasterKeys, config.GetIncarnation),
