@@ -1,5 +1,5 @@
 // Package fleetbench holds the parts of a benchmark or a power-loss test on separate
-// hosts. Each part is a command that the user starts on a host; they share only files.
+// hosts. Each part is a command that the user starts on a host, and "fleet run" combines them into one procedure.
 package fleetbench
 
 import (
@@ -18,25 +18,21 @@ func NewCommand() *cobra.Command {
 	command.PersistentFlags().String("config",
 		os.Getenv(config.ClientVariable), "configuration file of an admin bundle (default: $"+config.ClientVariable+")")
 	command.PersistentFlags().Bool("json", false, "print the result as JSON")
-	command.AddCommand(newNodesCommand(), newPreloadCommand(), newTrafficCommand(), newCheckCommand(),
+	command.AddCommand(newPrepareCommand(), newRunCommand(), newReportCommand(),
+		newNodesCommand(), newPreloadCommand(), newTrafficCommand(), newCheckCommand(),
 		newObserveCommand(), newKillLeaderCommand(), newVerifyCommand(), newMergeCommand())
 	return command
 }
 
-func getConfigPath(command *cobra.Command) (string, error) {
-	path, err := command.Flags().GetString("config")
-	if err == nil && path == "" {
-		err = errors.New(
-			"--config and " + config.ClientVariable + " are empty, expected the configuration file of an admin bundle",
-		)
-	}
-	return path, err
-}
+var errNoConfig = errors.New("--config and " + config.ClientVariable + " are empty, expected the configuration file of an admin bundle")
 
 func runSession(command *cobra.Command, use func(*testbed.Session) error) error {
-	path, err := getConfigPath(command)
+	path, err := command.Flags().GetString("config")
 	if err != nil {
 		return err
+	}
+	if path == "" {
+		return errNoConfig
 	}
 	return testbed.RunSession(command.Context(), path, command.ErrOrStderr(), use)
 }

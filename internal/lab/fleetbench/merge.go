@@ -1,9 +1,7 @@
 package fleetbench
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,14 +68,18 @@ func newMergeCommand() *cobra.Command {
 
 func mergeFiles(
 	observationPath string, samplePaths []string, lostAt time.Time, calmDuration time.Duration,
+) (mergedResult, error) {
+	var observed observation
+	if err := loadJSON(observationPath, &observed); err != nil {
+		return mergedResult{}, err
+	}
+	return mergeSamples(observed, samplePaths, lostAt, calmDuration)
+}
+
+func mergeSamples(
+	observed observation, samplePaths []string, lostAt time.Time, calmDuration time.Duration,
 ) (result mergedResult, err error) {
-	content, err := os.ReadFile(observationPath)
-	if err != nil {
-		return result, err
-	}
-	if err := json.Unmarshal(content, &result.observation); err != nil {
-		return result, fmt.Errorf("parse %s: %w", observationPath, err)
-	}
+	result.observation = observed
 	if !lostAt.Before(result.DetectedAt) {
 		return result, fmt.Errorf("--loss-time is %s, expected a time before the detection at %s",
 			lostAt, result.DetectedAt)

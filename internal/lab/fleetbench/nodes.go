@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"net"
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	adminTimeout  = 2 * time.Minute
-	tokenLifetime = 24 * time.Hour
+	adminTimeout      = 2 * time.Minute
+	tokenLifetime     = 24 * time.Hour
+	defaultAllocation = "100GB"
 )
 
 type nodesOptions struct {
@@ -45,7 +47,11 @@ func newNodesCommand() *cobra.Command {
 				return fmt.Errorf("--count is %d and --first-port is %d, expected ports from 1 to %d",
 					options.count, options.firstPort, math.MaxUint16)
 			}
-			if err := initMissingNodes(command, options); err != nil {
+			configPath, err := command.Flags().GetString("config")
+			if err != nil {
+				return err
+			}
+			if err := initMissingNodes(command.Context(), configPath, options, command.OutOrStderr()); err != nil {
 				return err
 			}
 			return runNodes(command.Context(), options)
@@ -55,7 +61,7 @@ func newNodesCommand() *cobra.Command {
 	flags.StringVar(&options.directory, "dir", "", "parent of the nodes' data directories")
 	flags.StringVar(&options.host, "host", "", "name or address at which other hosts reach this host")
 	flags.StringVar(&options.region, "region", "", "region of the nodes")
-	flags.StringVar(&options.allocation, "allocation", "100GB", "disk space that each node may use")
+	flags.StringVar(&options.allocation, "allocation", defaultAllocation, "disk space that each node may use")
 	flags.IntVar(&options.count, "count", 20, "number of nodes")
 	flags.IntVar(&options.firstPort, "first-port", 8000, "port of the first node; the others follow")
 	return requireFlags(command, "dir", "host", "region")
@@ -65,9 +71,9 @@ func (options nodesOptions) getDataDirectory(index int) string {
 	return filepath.Join(options.directory, fmt.Sprintf("node-%d", index))
 }
 
-// initMissingNodes needs the coordinators only if a node is missing.
-func initMissingNodes(command *cobra.Command, options nodesOptions) error {
-	getToken := sync.OnceValues(func() (string, error) { return createJoinToken(command, options) })
+// initMissingNodes writes the ID of each new node to output. It needs the coordinators only if a node is missing.
+func initMissingNodes(ctx context.Context, configPath string, options nodesOptions, output io.Writer) error {
+	getToken := sync.OnceValues(func() (string, error) { return createJoinToken(ctx, configPath, options) })
 	for index := range options.count {
 		dataDirectory := options.getDataDirectory(index)
 		if _, err := os.Stat(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
@@ -84,22 +90,23 @@ func initMissingNodes(command *cobra.Command, options nodesOptions) error {
 		if err != nil {
 			return err
 		}
-		command.Println(id)
+		if _, err := fmt.Fprintln(output, id); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func createJoinToken(command *cobra.Command, options nodesOptions) (string, error) {
-	configPath, err := getConfigPath(command)
-	if err != nil {
-		return "", err
+func createJoinToken(ctx context.Context, configPath string, options nodesOptions) (string, error) {
+	if configPath == "" {
+		return "", errNoConfig
 	}
 	clients, err := devcluster.NewClients(configPath)
 	if err != nil {
 		return "", err
 	}
 	defer clients.Close()
-	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	token, err := clients.Admin.CreateJoinToken(ctx, admin.JoinTokenOptions{
 		AuthorityPEM: clients.Config.AuthorityPEM,

@@ -54,9 +54,22 @@ func newObserveCommand() *cobra.Command {
 }
 
 func observeRegionLoss(ctx context.Context, session *testbed.Session, region string) (result observation, err error) {
-	nodes, err := session.Admin.ListNodes(ctx)
+	observer, _, err := prepareObserver(ctx, session, region, nil, &result)
 	if err != nil {
 		return result, err
+	}
+	result.DetectedAt, err = observer.FollowRepair(ctx)
+	result.RepairFigures = observer.Figures
+	return result, err
+}
+
+// prepareObserver counts the segments that the loss of region injures, and sets the node counts of result.
+func prepareObserver(
+	ctx context.Context, session *testbed.Session, region string, injectSecondFault func(context.Context) error, result *observation,
+) (*storm.RepairObserver, storm.NodeIDSet, error) {
+	nodes, err := session.Admin.ListNodes(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	lostNodes := storm.NodeIDSet{}
 	for _, node := range nodes {
@@ -65,21 +78,18 @@ func observeRegionLoss(ctx context.Context, session *testbed.Session, region str
 		}
 	}
 	if len(lostNodes) == 0 {
-		return result, fmt.Errorf("none of the %d nodes is in region %q", len(nodes), region)
+		return nil, nil, fmt.Errorf("none of the %d nodes is in region %q", len(nodes), region)
 	}
-	observer, err := storm.NewRepairObserver(ctx, session, storm.Loss{FirstNodes: lostNodes, AllNodes: lostNodes})
+	observer, err := storm.NewRepairObserver(ctx, session,
+		storm.Loss{FirstNodes: lostNodes, AllNodes: lostNodes, InjectSecondFault: injectSecondFault})
 	if err != nil {
-		return result, err
+		return nil, nil, err
 	}
+	result.NodeCount = len(nodes)
+	result.LostNodeCount = len(lostNodes)
 	session.Logf("Ready: the loss of %d of %d nodes takes %d segments below the threshold",
 		len(lostNodes), len(nodes), observer.Figures.InjuredSegments)
-	detectedAt, err := observer.FollowRepair(ctx)
-	return observation{
-		NodeCount:     len(nodes),
-		LostNodeCount: len(lostNodes),
-		DetectedAt:    detectedAt,
-		RepairFigures: observer.Figures,
-	}, err
+	return observer, lostNodes, nil
 }
 
 type killLeaderOptions struct {
