@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -24,6 +26,8 @@ const (
 	// maxLogSize is the part at the end of a host's log that the observer receives.
 	maxLogSize          = 1 << 20
 	cheaterDropFraction = "0.5"
+	// gatewaysPerGenerator share the requests of one host, as behind a load balancer.
+	gatewaysPerGenerator = 4
 )
 
 // hostRun is the part of a run on a host other than the observer.
@@ -141,15 +145,12 @@ func (run *hostRun) sendProfiles(ctx context.Context) error {
 func (run *hostRun) runCustomer(ctx context.Context) error {
 	gatewayCount := len(run.plan.Gateways)
 	formatRate := func(totalRate float64) string { return fmt.Sprint(totalRate / float64(gatewayCount)) }
-	logFlag, endpointFlag := "--log="+run.getPath("writes.log"), "--endpoint=http://"+run.host.getAddress()
+	logFlag, endpointFlag := "--log="+run.getPath("writes.log"), "--endpoint="+strings.Join(run.listEndpoints(), ",")
 	if _, err := run.waitForEvent(ctx, eventJoined); err != nil {
 		return err
 	}
-	err := run.sendLabResult(ctx, filePreload, "preload", logFlag, "--segments", strconv.Itoa(run.plan.SegmentCount/gatewayCount))
+	preload, err := run.runLabCommand(ctx, "preload", logFlag, "--segments", strconv.Itoa(run.plan.SegmentCount/gatewayCount))
 	if err != nil {
-		return err
-	}
-	if _, err := run.waitForEvent(ctx, eventPreloaded); err != nil {
 		return err
 	}
 	gateway := devcluster.Process{Name: run.host.name, MetricsAddress: run.host.getMetricsAddress()}
@@ -157,7 +158,10 @@ func (run *hostRun) runCustomer(ctx context.Context) error {
 		_, err := gateway.FetchPage(ctx, "/ready")
 		return err
 	})
-	if err != nil {
+	if err = errors.Join(err, run.sendFile(ctx, filePreload, preload)); err != nil {
+		return err
+	}
+	if _, err := run.waitForEvent(ctx, eventPreloaded); err != nil {
 		return err
 	}
 	samplesPath := run.getPath(string(fileSamples))
@@ -178,17 +182,34 @@ func (run *hostRun) runCustomer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(run.sendFile(ctx, fileSamples, samples), run.sendLabResult(ctx, fileCheck, "check", logFlag, endpointFlag))
+	if err := run.sendFile(ctx, fileSamples, samples); err != nil {
+		return err
+	}
+	check, err := run.runLabCommand(ctx, "check", logFlag, endpointFlag)
+	if err != nil {
+		return err
+	}
+	return run.sendFile(ctx, fileCheck, check)
 }
 
-// sendLabResult sends the result of a "fleet" command. The observer evaluates a result that reports a failed check.
-func (run *hostRun) sendLabResult(ctx context.Context, file resultFile, arguments ...string) error {
+// listEndpoints returns this host's gateway and those that follow it in the plan.
+func (run *hostRun) listEndpoints() (endpoints []string) {
+	gateways := run.plan.listHosts(devcluster.RoleGateway)
+	firstIndex := slices.Index(gateways, run.host)
+	for offset := range min(gatewaysPerGenerator, len(gateways)) {
+		endpoints = append(endpoints, "http://"+gateways[(firstIndex+offset)%len(gateways)].getAddress())
+	}
+	return endpoints
+}
+
+// runLabCommand returns the result of a "fleet" command, also one that reports a failed check.
+func (run *hostRun) runLabCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	var output bytes.Buffer
 	command := run.newCommand(ctx, &output, "nimbara-lab", append([]string{"fleet", "--json"}, arguments...)...)
 	if err := command.Run(); err != nil && output.Len() == 0 {
-		return fmt.Errorf("fleet %s: %w", arguments[0], err)
+		return nil, fmt.Errorf("fleet %s: %w", arguments[0], err)
 	}
-	return run.sendFile(ctx, file, output.Bytes())
+	return output.Bytes(), nil
 }
 
 func (run *hostRun) runNodes(ctx context.Context) error {

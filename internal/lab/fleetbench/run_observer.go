@@ -45,7 +45,7 @@ type observerRecord struct {
 	LostAt      time.Time   `json:"lost_at"`
 	fleetChanges
 	Verification verifyResult `json:"verification"`
-	// VerificationFailure is the result of verifyOptions.checkResult.
+	// VerificationFailure is empty only if Verification has passed verifyOptions.checkResult.
 	VerificationFailure string `json:"verification_failure"`
 }
 
@@ -67,6 +67,7 @@ func runObserver(parentContext context.Context, command *cobra.Command, plan *pl
 	ctx, cancel := context.WithCancelCause(parentContext)
 	defer cancel(nil)
 	run := &observerRun{exchangeServer: newExchangeServer(plan, options.directory, cancel)}
+	run.record.VerificationFailure = "the verification has not finished"
 	server := &http.Server{Handler: run.newHandler(), ReadHeaderTimeout: collectionTimeout}
 	go func() { cancel(server.Serve(listener)) }()
 	defer server.Close()
@@ -133,6 +134,7 @@ func (run *observerRun) runSteps(ctx context.Context) error {
 	if run.record.Verification, err = verification.verifyCluster(ctx, run.session); err != nil {
 		return err
 	}
+	run.record.VerificationFailure = ""
 	if err := verification.checkResult(run.record.Verification); err != nil {
 		run.record.VerificationFailure = err.Error()
 	}
