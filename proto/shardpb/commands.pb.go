@@ -398,8 +398,10 @@ type Mutation struct {
 	// Present if most coordinators' clocks have reached only this earlier time than wall_unix_nanos. It then decides
 	// whether a retention has ended.
 	ConfirmedUnixNanos *int64 `protobuf:"varint,33,opt,name=confirmed_unix_nanos,json=confirmedUnixNanos,proto3,oneof" json:"confirmed_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, the proposer's check at health_checked_at has failed, and this is the detail of its rejection.
+	HealthFailure string `protobuf:"bytes,34,opt,name=health_failure,json=healthFailure,proto3" json:"health_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -604,6 +606,13 @@ func (x *Mutation) GetConfirmedUnixNanos() int64 {
 		return *x.ConfirmedUnixNanos
 	}
 	return 0
+}
+
+func (x *Mutation) GetHealthFailure() string {
+	if x != nil {
+		return x.HealthFailure
+	}
+	return ""
 }
 
 type isMutation_Operation interface {
@@ -2446,7 +2455,7 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12?\n" +
 	"\vrewrap_keys\x18- \x01(\v2\x1c.nimbara.shard.v1.RewrapKeysH\x00R\n" +
 	"rewrapKeysB\t\n" +
-	"\acommand\"\xc9\t\n" +
+	"\acommand\"\xf0\t\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -2471,7 +2480,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSeal\x12[\n" +
 	"\x14bucket_configuration\x18\x11 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\x13bucketConfiguration\x12/\n" +
 	"\x13forbids_destruction\x18  \x01(\bR\x12forbidsDestruction\x125\n" +
-	"\x14confirmed_unix_nanos\x18! \x01(\x03H\x01R\x12confirmedUnixNanos\x88\x01\x01B\v\n" +
+	"\x14confirmed_unix_nanos\x18! \x01(\x03H\x01R\x12confirmedUnixNanos\x88\x01\x01\x12%\n" +
+	"\x0ehealth_failure\x18\" \x01(\tR\rhealthFailureB\v\n" +
 	"\toperationB\x17\n" +
 	"\x15_confirmed_unix_nanos\"b\n" +
 	"\n" +

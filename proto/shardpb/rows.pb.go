@@ -50,6 +50,8 @@ const (
 	Rejection_REJECTION_OBJECT_LOCK_DISABLED     Rejection = 31
 	Rejection_REJECTION_DESTRUCTION_FORBIDDEN    Rejection = 32
 	Rejection_REJECTION_SOURCE_CHANGED           Rejection = 33
+	// Never stored. The proposer repeats the mutation with a new health_checked_at.
+	Rejection_REJECTION_PRECHECK_REQUIRED Rejection = 34
 )
 
 // Enum value maps for Rejection.
@@ -79,6 +81,7 @@ var (
 		31: "REJECTION_OBJECT_LOCK_DISABLED",
 		32: "REJECTION_DESTRUCTION_FORBIDDEN",
 		33: "REJECTION_SOURCE_CHANGED",
+		34: "REJECTION_PRECHECK_REQUIRED",
 	}
 	Rejection_value = map[string]int32{
 		"REJECTION_NONE":                     0,
@@ -105,6 +108,7 @@ var (
 		"REJECTION_OBJECT_LOCK_DISABLED":     31,
 		"REJECTION_DESTRUCTION_FORBIDDEN":    32,
 		"REJECTION_SOURCE_CHANGED":           33,
+		"REJECTION_PRECHECK_REQUIRED":        34,
 	}
 )
 
@@ -1603,7 +1607,7 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12'\n" +
 	"\x0frewrapped_count\x18\x04 \x01(\x04R\x0erewrappedCount\x12#\n" +
-	"\rdamaged_count\x18\x05 \x01(\x04R\fdamagedCount*\xf8\x05\n" +
+	"\rdamaged_count\x18\x05 \x01(\x04R\fdamagedCount*\x99\x06\n" +
 	"\tRejection\x12\x12\n" +
 	"\x0eREJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13REJECTION_MALFORMED\x10\x01\x12\x1c\n" +
@@ -1629,7 +1633,8 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x17REJECTION_OBJECT_LOCKED\x10\x1e\x12\"\n" +
 	"\x1eREJECTION_OBJECT_LOCK_DISABLED\x10\x1f\x12#\n" +
 	"\x1fREJECTION_DESTRUCTION_FORBIDDEN\x10 \x12\x1c\n" +
-	"\x18REJECTION_SOURCE_CHANGED\x10!B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
+	"\x18REJECTION_SOURCE_CHANGED\x10!\x12\x1f\n" +
+	"\x1bREJECTION_PRECHECK_REQUIRED\x10\"B*Z(github.com/nimbara/nimbara/proto/shardpbb\x06proto3"
 
 var (
 	file_shardpb_rows_proto_rawDescOnce sync.Once

@@ -196,7 +196,7 @@ func (apply *applier) closeStream(streamID []byte, size uint64) error {
 			size,
 		)
 	}
-	if err := apply.checkHealth(&shardpb.ContentRef{StreamId: streamID}); err != nil {
+	if err := apply.checkHealth(int(stream.GetSegmentCount()), &shardpb.ContentRef{StreamId: streamID}); err != nil {
 		return err
 	}
 	stream.IsClosed = true

@@ -130,15 +130,17 @@ func (apply *applier) completeUpload(
 	if err := writer.checkCommit(upload.GetUpload().GetAttributes()); err != nil {
 		return nil, err
 	}
-	parts, size, err := apply.readListedParts(complete)
+	parts, size, segmentCount, err := apply.readListedParts(complete)
 	if err != nil {
 		return nil, err
 	}
 	// The health check reads every segment, so it follows all cheaper checks.
-	for _, part := range parts {
-		if err := apply.checkHealth(part.GetContent()); err != nil {
-			return nil, err
-		}
+	contents := make([]*shardpb.ContentRef, len(parts))
+	for index, part := range parts {
+		contents[index] = part.GetContent()
+	}
+	if err := apply.checkHealth(segmentCount, contents...); err != nil {
+		return nil, err
 	}
 
 	var offset uint64
@@ -230,27 +232,26 @@ func (apply *applier) isRepeatedCompletion(complete *shardpb.CompleteUpload, row
 }
 
 // readListedParts returns the rows of the parts that complete lists, and their
-// total size, after S3's validation.
+// total size and number of segments, after S3's validation.
 func (apply *applier) readListedParts(
 	complete *shardpb.CompleteUpload,
-) (parts []*shardpb.PartRow, size uint64, err error) {
+) (parts []*shardpb.PartRow, size uint64, segmentCount int, err error) {
 	var previousNumber uint32
-	var segmentCount int
 	for _, listed := range complete.GetParts() {
 		// A repeated number would give one content two owners.
 		if listed.GetNumber() <= previousNumber {
-			return nil, 0, reject(
+			return nil, 0, 0, reject(
 				shardpb.Rejection_REJECTION_MALFORMED, "part %d follows part %d", listed.GetNumber(), previousNumber,
 			)
 		}
 		previousNumber = listed.GetNumber()
 		row, err := apply.readListedPart(complete.GetUploadId(), listed)
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, 0, err
 		}
 		count, err := countContentSegments(apply.store, row.GetContent())
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, 0, err
 		}
 		parts = append(parts, row)
 		size += row.GetPart().GetSize()
@@ -258,9 +259,9 @@ func (apply *applier) readListedParts(
 	}
 	switch {
 	case len(parts) == 0:
-		return nil, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "no part is listed")
+		return nil, 0, 0, reject(shardpb.Rejection_REJECTION_MALFORMED, "no part is listed")
 	case size > objectlimit.MaxObjectSize || segmentCount > objectlimit.MaxSegmentCount:
-		return nil, 0, reject(
+		return nil, 0, 0, reject(
 			shardpb.Rejection_REJECTION_OBJECT_TOO_LARGE,
 			"%d bytes in %d segments, expected at most %d in %d",
 			size,
@@ -269,7 +270,7 @@ func (apply *applier) readListedParts(
 			objectlimit.MaxSegmentCount,
 		)
 	case complete.ExpectedSize != nil && size != complete.GetExpectedSize():
-		return nil, 0, reject(
+		return nil, 0, 0, reject(
 			shardpb.Rejection_REJECTION_SIZE_MISMATCH,
 			"the parts have %d bytes, expected %d",
 			size,
@@ -278,7 +279,7 @@ func (apply *applier) readListedParts(
 	}
 	for _, row := range parts[:len(parts)-1] {
 		if part := row.GetPart(); part.GetSize() < objectlimit.MinPartSize {
-			return nil, 0, reject(
+			return nil, 0, 0, reject(
 				shardpb.Rejection_REJECTION_PART_TOO_SMALL,
 				"part %d has %d bytes, expected at least %d",
 				part.GetNumber(),
@@ -287,7 +288,7 @@ func (apply *applier) readListedParts(
 			)
 		}
 	}
-	return parts, size, nil
+	return parts, size, segmentCount, nil
 }
 
 func (apply *applier) readListedPart(uploadID []byte, listed *metadatapb.CompletedPart) (*shardpb.PartRow, error) {

@@ -54,6 +54,9 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 	if result, err = convertRejection(apply.runOperation(mutation)); err != nil {
 		return nil, err
 	}
+	if result.GetRejection() == shardpb.Rejection_REJECTION_PRECHECK_REQUIRED {
+		return result, nil // ProposeContent does not return it to the caller.
+	}
 	result.Operation = uint32(field.Number())
 	apply.storedResults.addMutation(mutationID)
 	return result, writeRow(apply.store, resultKey, result)
@@ -69,6 +72,7 @@ func (apply *applier) readStoredResult(mutationID ids.SegmentID, resultKey []byt
 
 func (apply *applier) runOperation(mutation *shardpb.Mutation) (*shardpb.Result, error) {
 	apply.healthCheckedAt = clustertime.Time(mutation.GetHealthCheckedAt())
+	apply.healthFailure = mutation.GetHealthFailure()
 	if err := apply.checkSeal(mutation); err != nil {
 		return nil, err
 	}

@@ -1,18 +1,22 @@
 package metadata
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/storage"
 	"github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -37,7 +41,7 @@ func BenchmarkHealthCheckOfLargestObject(b *testing.B) {
 		nodes[index].Alias = ids.NodeAlias(index + 1)
 	}
 	streamID, transaction := make([]byte, idSize), state.GetGroup(0).Begin()
-	apply := &applier{StateMachine: NewStateMachine(StateMachineConfig{}), store: transaction}
+	apply := &applier{StateMachine: NewStateMachine(StateMachineConfig{}), store: transaction, memory: &applyMemory{}}
 	apply.nodes = new(fleet.Table).WithChanges(1, nodes)
 	for offset := uint64(0); offset < objectlimit.MaxObjectSize; offset += ids.MaxSegmentSize {
 		segment := &record.Segment{
@@ -62,8 +66,47 @@ func BenchmarkHealthCheckOfLargestObject(b *testing.B) {
 
 	transaction = state.GetGroup(0).Begin()
 	defer transaction.Close()
-	apply.store = transaction
 	for b.Loop() {
-		requireSuccess(apply.checkHealth(&shardpb.ContentRef{StreamId: streamID}))
+		requireSuccess(checkContentHealth(transaction, apply.nodes, &shardpb.ContentRef{StreamId: streamID}, feature.Latest))
+	}
+}
+
+// BenchmarkCompletionOfMostParts measures the entry that completes an upload after a precheck, with flushed rows.
+func BenchmarkCompletionOfMostParts(b *testing.B) {
+	shard := newTestShard(b)
+	uploadID := shard.createUpload("key")
+	var numbers []uint32
+	for index := range uint32(objectlimit.MaxPartCount) {
+		content, _ := shard.createStream(2, objectlimit.MinPartSize)
+		shard.expectMutation(shard.newPart("key", uploadID, index+1, content), nil)
+		numbers = append(numbers, index+1)
+	}
+	mutation := shard.newCompletion("key", uploadID, numbers...)
+	mutation.HealthCheckedAt = int64(shard.GetTime())
+	command, err := proto.Marshal(&shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
+	shard.expectError(err, nil)
+
+	state, err := storage.OpenState(vfs.Default, b.TempDir(), 1, replication.DefaultCacheSize, slog.Default())
+	shard.expectError(err, nil)
+	defer state.Close()
+	shard.expectError(state.Install(storage.Replacement{State: &replicationpb.AppliedState{}}), nil)
+	transaction := state.GetGroup(0).Begin()
+	shard.expectError(kv.ScanPrefix(shard.CloneStore(), nil, func(key, value []byte) error {
+		transaction.Set(key, value)
+		return nil
+	}), nil)
+	machine := NewStateMachine(StateMachineConfig{})
+	shard.expectError(errors.Join(machine.Load(transaction), transaction.Commit(&replicationpb.AppliedState{})), nil)
+	transaction.Close()
+	_, err = state.Flush()
+	shard.expectError(err, nil)
+
+	for b.Loop() {
+		transaction := state.GetGroup(0).Begin()
+		result, err := machine.Apply(transaction, replication.Entry{Time: shard.GetTime(), FeatureVersion: feature.Latest, Command: command})
+		shard.expectError(err, nil)
+		_, err = unpackResult(result.(*shardpb.Result))
+		shard.expectError(err, nil)
+		transaction.Close()
 	}
 }

@@ -1,14 +1,19 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -17,11 +22,17 @@ import (
 const (
 	// precheckLifetime is short beside node.offline_timeout, by which the facts lag anyway.
 	precheckLifetime = 2 * time.Second
-	// Content below these limits has at most a few thousand segments, whose check delays
-	// the shard by a few milliseconds.
+	// largePrecheckLifetime replaces it above maxAppliedCheckSegments. A slow precheck then fails no commit that
+	// its apply deadline permits.
+	largePrecheckLifetime = objectlimit.ApplyTimeout
+	// maxAppliedCheckSegments keeps the check in apply below about 15 ms, from feature.Version5 on.
+	maxAppliedCheckSegments = 4096
+	// Content below these limits has fewer segments, unless its client has chosen small ones.
 	minPrecheckedPartCount  = 32
 	minPrecheckedStreamSize = 64 << 30
 )
+
+var errPrecheckRequired = errors.New("the content needs a recent check of its health")
 
 // checkContentHealth rejects the content of a stream or a part if one of its segments has
 // fallen below ids.MinimumCommitPieces since its commit. Excess slots count, because a
@@ -54,37 +65,73 @@ func checkContentHealth(store kv.Reader, nodes *fleet.Table, content *shardpb.Co
 	})
 }
 
-// checkHealth is checkContentHealth, unless PrecheckHealth has just run it. A segment that
-// was added since then was checked by its own commit.
-func (apply *applier) checkHealth(content *shardpb.ContentRef) error {
-	if apply.healthCheckedAt != 0 && apply.now.Sub(apply.healthCheckedAt) <= precheckLifetime {
+// checkHealth is checkContentHealth for contents with segmentCount segments, unless the proposer has just run it.
+// A segment that was added since then was checked by its own commit.
+func (apply *applier) checkHealth(segmentCount int, contents ...*shardpb.ContentRef) error {
+	precheckAge := apply.now.Sub(apply.healthCheckedAt)
+	isLarge := apply.featureVersion >= feature.Version5 && segmentCount > maxAppliedCheckSegments
+	switch {
+	case isLarge && (apply.healthCheckedAt == 0 || precheckAge > largePrecheckLifetime):
+		return reject(shardpb.Rejection_REJECTION_PRECHECK_REQUIRED, "%d segments", segmentCount)
+	case isLarge && apply.healthFailure != "":
+		return reject(shardpb.Rejection_REJECTION_TOO_FEW_PIECES, "%s", apply.healthFailure)
+	case isLarge, apply.healthCheckedAt != 0 && apply.healthFailure == "" && precheckAge <= precheckLifetime:
 		return nil
 	}
-	return checkContentHealth(apply.store, apply.nodes, content, apply.featureVersion)
+	for _, content := range contents {
+		if err := checkContentHealth(apply.store, apply.nodes, content, apply.featureVersion); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// PrecheckHealth checks the segments of a large object before mutation commits it, so that
-// the check does not delay the shard's other entries. After any failure it leaves mutation
-// unchanged: the entry then repeats the check and stores the outcome.
-func PrecheckHealth(ctx context.Context, group replication.Group, nodes *fleet.Table, mutation *shardpb.Mutation) {
-	isLarge := len(mutation.GetCompleteUpload().GetParts()) >= minPrecheckedPartCount ||
+// ProposeContent calls propose for mutation, which commits an object, a part or an upload. It checks the segments of
+// large content first, and again whenever the shard requires that, so that the check delays no other entry.
+func ProposeContent(ctx context.Context, group replication.Group, getNodes func() *fleet.Table, mutation *shardpb.Mutation,
+	propose func() (*shardpb.Result, error),
+) (*shardpb.Result, error) {
+	needsPrecheck := len(mutation.GetCompleteUpload().GetParts()) >= minPrecheckedPartCount ||
 		mutation.GetCommitObject().GetContent().GetStreamSize() >= minPrecheckedStreamSize
-	if !isLarge {
-		return
+	for { // The deadlines of mutation end the loop.
+		if needsPrecheck {
+			if err := precheckHealth(ctx, group, getNodes(), mutation); err != nil {
+				return nil, err
+			}
+		}
+		result, err := propose()
+		needsPrecheck = errors.Is(err, errPrecheckRequired)
+		if !needsPrecheck {
+			return result, err
+		}
 	}
-	_ = group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
-		err := checkMutationHealth(store, nodes, mutation, group.GetFeatureVersion())
-		if err == nil {
-			mutation.HealthCheckedAt = int64(now)
+}
+
+// precheckHealth records its outcome in mutation. Below feature.Version5, the entry repeats a check that has failed.
+func precheckHealth(ctx context.Context, group replication.Group, nodes *fleet.Table, mutation *shardpb.Mutation) error {
+	return group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
+		featureVersion := group.GetFeatureVersion()
+		result, err := convertRejection(nil, checkMutationHealth(store, nodes, mutation, featureVersion))
+		if err != nil || result != nil && featureVersion < feature.Version5 {
+			return err
+		}
+		mutation.HealthCheckedAt = int64(now)
+		mutation.HealthFailure = result.GetDetail()
+		if result == nil {
+			return nil
+		}
+		// The rejection is final, so it must not follow from a table that lacks nodes of the shard's.
+		shardEpoch, err := ReadFleetEpoch(store)
+		if err == nil && nodes.GetEpoch() < shardEpoch {
+			err = fmt.Errorf("the fleet epoch is %d, expected at least %d: %w", nodes.GetEpoch(), shardEpoch, rpcerror.ErrUnavailable)
 		}
 		return err
 	})
 }
 
 func checkMutationHealth(store kv.Reader, nodes *fleet.Table, mutation *shardpb.Mutation, featureVersion uint32) error {
-	if commit := mutation.GetCommitObject(); commit != nil {
-		stream := &shardpb.ContentRef{StreamId: commit.GetContent().GetStreamId()}
-		return checkContentHealth(store, nodes, stream, featureVersion)
+	if content := cmp.Or(mutation.GetCommitObject().GetContent(), mutation.GetCommitPart().GetContent()); content != nil {
+		return checkContentHealth(store, nodes, &shardpb.ContentRef{StreamId: content.GetStreamId()}, featureVersion)
 	}
 	complete := mutation.GetCompleteUpload()
 	for _, part := range complete.GetParts() {

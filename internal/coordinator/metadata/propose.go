@@ -40,6 +40,7 @@ var rejectionErrors = map[shardpb.Rejection]error{
 	shardpb.Rejection_REJECTION_OBJECT_LOCK_DISABLED:     objecterror.ErrObjectLockDisabled,
 	shardpb.Rejection_REJECTION_DESTRUCTION_FORBIDDEN:    rpcerror.ErrPermissionDenied,
 	shardpb.Rejection_REJECTION_SOURCE_CHANGED:           objecterror.ErrObjectChanged,
+	shardpb.Rejection_REJECTION_PRECHECK_REQUIRED:        errPrecheckRequired,
 }
 
 // Propose replicates command in a shard's group. It returns a rejection as the

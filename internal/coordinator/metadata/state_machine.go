@@ -130,8 +130,9 @@ type applier struct {
 	uploadGraceEnd clustertime.Time
 	// sweep is the command of the entry, if it is a sweep.
 	sweep *shardpb.Sweep
-	// healthCheckedAt is that of the entry's mutation, or 0.
+	// healthCheckedAt and healthFailure are those of the entry's mutation.
 	healthCheckedAt clustertime.Time
+	healthFailure   string
 	// deleteBudget is the number of unreferenced rows that the entry may still delete.
 	deleteBudget int
 }

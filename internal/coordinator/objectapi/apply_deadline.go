@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -28,4 +30,14 @@ func proposeBeforeDeadline(ctx context.Context, scope scope, issued ticket, requ
 	}
 	mutation.ApplyDeadline = int64(deadline)
 	return proposeMutation(ctx, scope, issued, mutation)
+}
+
+// proposeContent is proposeBeforeDeadline for a write whose segments need a check of their health.
+func (server *Server) proposeContent(ctx context.Context, scope scope, issued ticket, request deadlineRequest,
+	mutation *shardpb.Mutation,
+) (*shardpb.Result, error) {
+	getNodes := func() *fleet.Table { return server.getView().Nodes }
+	return metadata.ProposeContent(ctx, scope.group, getNodes, mutation, func() (*shardpb.Result, error) {
+		return proposeBeforeDeadline(ctx, scope, issued, request, mutation)
+	})
 }

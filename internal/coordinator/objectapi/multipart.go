@@ -71,7 +71,7 @@ func (server *Server) CommitPart(
 		Checksum:         request.GetChecksum(),
 		IdleTimeoutNanos: int64(settings.UploadMultipartTimeout.Get(server.getView().Settings)),
 	}}
-	result, err := proposeBeforeDeadline(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
+	result, err := server.proposeContent(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
@@ -131,9 +131,7 @@ func (server *Server) CompleteUpload(
 		Conditions:   request.GetConditions(),
 		ExpectedSize: request.ExpectedSize,
 	}}
-	mutation := &shardpb.Mutation{Operation: operation}
-	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
-	result, err := proposeBeforeDeadline(ctx, scope, issued, request, mutation)
+	result, err := server.proposeContent(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}

@@ -99,9 +99,7 @@ func (server *Server) CommitObject(
 	if scope.group.GetFeatureVersion() >= feature.Version5 {
 		operation.CommitObject.Source = request.GetSource()
 	}
-	mutation := &shardpb.Mutation{Operation: operation}
-	metadata.PrecheckHealth(ctx, scope.group, server.getView().Nodes, mutation)
-	result, err := proposeBeforeDeadline(ctx, scope, issued, request, mutation)
+	result, err := server.proposeContent(ctx, scope, issued, request, &shardpb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
