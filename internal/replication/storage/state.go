@@ -31,9 +31,12 @@ const (
 	minReadPermits = 4
 
 	// stateMemTableSize holds the rows that the host applies between its flushes. A smaller one
-	// causes additional flushes, and every second flush rewrites the base level.
+	// causes additional flushes.
 	stateMemTableSize = 128 << 20
-	baseLevelSize     = 512 << 20
+	// flushesPerCompaction share one rewrite of the base level. Until then, each adds a filter to a point read.
+	// journal/coordinator-cost.md compares 2, 4 and 8.
+	flushesPerCompaction = 4
+	baseLevelSize        = 512 << 20
 	// stateBlockSize trades the cost of a point read that misses the cache against
 	// the per-block cost of a scan; see journal/metadata-replication.md.
 	stateBlockSize = 8 << 10
@@ -78,6 +81,7 @@ func OpenIndexedState(
 	options.CacheSize = cacheSize + stateMemTableSize // Pebble charges its memtables to the cache.
 	options.MemTableSize = stateMemTableSize
 	options.MemTableStopWritesThreshold = 3
+	options.L0CompactionThreshold = 2 * flushesPerCompaction // Pebble counts each sublevel twice.
 	options.L0StopWritesThreshold = 64
 	options.LBaseMaxBytes = baseLevelSize
 	options.TargetFileSizes[0] = 8 << 20
