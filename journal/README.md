@@ -23,6 +23,7 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [The tail of a storm](repair-tail.md) | How do unequal workers finish together? |
 | | [Rebuild, then deliver](repair-delivery.md) | How does a slow target or source delay no other segment, and why is a segment read once? |
 | | [Worker throughput](worker-throughput.md) | What limits one worker, on large segments and in a wide fleet? |
+| | [Urgent repair beside a backlog](urgent-repair.md) | How do a few urgent segments pass a million others? |
 | | [A worker's cost](worker-cost.md) | What does a small segment cost a worker among 20,000 nodes? |
 | | [The background rate](background-rate.md) | How fast may repair run before customers notice? |
 | | [Worker fitness](worker-fitness.md) | When does a worker stop taking work? |

@@ -12,6 +12,8 @@ import (
 // fleetState is the Assessor of one fleet view, and its differences from the earlier ones. It is immutable.
 type fleetState struct {
 	assessor *ranking.Assessor
+	// failingRegions are those of assessor.
+	failingRegions []fleet.RegionID
 	// revision starts at 1, and increases with each change that can affect the rank of a segment.
 	// policyRevision is that of the last change that can affect every segment.
 	revision, policyRevision uint32
@@ -50,10 +52,11 @@ type fleetStateBuilder struct {
 	// getFeatureVersion is that of the control group, which the shards follow within a second.
 	getFeatureVersion func() uint32
 	returns           ranking.ReturnMonitor
+	outages           ranking.RegionOutages
 }
 
-// buildState must also be called periodically, because Policy.AreNodesReturning and Policy.KeepsHealthySlots end
-// without a change of the view. It returns previous if nothing has changed.
+// buildState must also be called periodically, because Policy.AreNodesReturning, Policy.KeepsHealthySlots and
+// the failure of a region end without a change of the view. It returns previous if nothing has changed.
 func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetState) *fleetState {
 	var state fleetState
 	var assessor ranking.Assessor
@@ -66,14 +69,17 @@ func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetSta
 	if view.Nodes != previousNodes {
 		assessor = *ranking.NewAssessor(view)
 		state.applyDifferences(previousNodes, view.Nodes)
+		builder.outages = builder.outages.WithNodes(view.Nodes, time.Now())
 	}
 	assessor.AreNodesReturning = builder.returns.ObserveView(view, time.Now())
 	assessor.KeepsHealthySlots = builder.getFeatureVersion() < feature.Version4
-	state.assessor = &assessor
+	// The failing regions only reorder the queue, which justifies no revision and so no scan.
+	state.failingRegions = builder.outages.ListFailingRegions(time.Now())
+	state.assessor = assessor.WithFailingRegions(state.failingRegions)
 	if previous == nil || !hasSamePolicy(previous.assessor, &assessor) {
 		state.revision++
 		state.policyRevision = state.revision
-	} else if view.Nodes == previousNodes {
+	} else if view.Nodes == previousNodes && slices.Equal(state.failingRegions, previous.failingRegions) {
 		return previous
 	}
 	if previous == nil || state.revision != previous.revision {

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleetwait"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
@@ -127,7 +128,9 @@ func (entry *commitEntry) replicateResults(ctx context.Context) (
 		return nil, nil, nil, err
 	}
 	defer snapshot.Close()
-	leaveWindow, err := entry.service.commitWindow.admitSegments(ctx, len(entry.segmentIDs))
+	urgentEnd := ranking.Rank(entry.service.config.Checker.GetAssessor().UrgentThreshold)
+	isUrgent := entry.queue.HasRankBelow(entry.segmentIDs, urgentEnd)
+	leaveWindow, err := entry.service.commitWindow.admitSegments(ctx, len(entry.segmentIDs), isUrgent)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -24,8 +24,9 @@ const (
 type commitWindow struct {
 	processorCount int
 	segments       *semaphore.Weighted
-	// admission lets one commit at a time wait for a processor, in order of arrival.
-	admission chan struct{}
+	// admission lets one commit at a time wait for a processor, in order of arrival. Commits with an urgent segment
+	// have urgentAdmission instead, so they wait for at most one of the others.
+	admission, urgentAdmission chan struct{}
 	// waitForProcessor is processlimit.WaitForIdleProcessor outside tests.
 	waitForProcessor func(timeout time.Duration)
 }
@@ -36,15 +37,20 @@ func newCommitWindow() *commitWindow {
 		processorCount:   processorCount,
 		segments:         semaphore.NewWeighted(int64(max(windowSegmentsPerProcessor*processorCount, segmentsPerEntry))),
 		admission:        make(chan struct{}, 1),
+		urgentAdmission:  make(chan struct{}, 1),
 		waitForProcessor: processlimit.WaitForIdleProcessor,
 	}
 }
 
 // admitSegments takes at most segmentsPerEntry.
-func (window *commitWindow) admitSegments(ctx context.Context, segmentCount int) (leave func(), err error) {
+func (window *commitWindow) admitSegments(ctx context.Context, segmentCount int, isUrgent bool) (leave func(), err error) {
+	admission := window.admission
+	if isUrgent {
+		admission = window.urgentAdmission
+	}
 	select {
-	case window.admission <- struct{}{}:
-		defer func() { <-window.admission }()
+	case admission <- struct{}{}:
+		defer func() { <-admission }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

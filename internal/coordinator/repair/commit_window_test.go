@@ -3,9 +3,12 @@ package repair
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
@@ -17,16 +20,16 @@ func TestFullCommitWindowAdmitsAfterACommitEnds(t *testing.T) {
 		var leave func()
 		for range max(window.processorCount, 2) {
 			var err error
-			leave, err = window.admitSegments(t.Context(), windowSegmentsPerProcessor)
+			leave, err = window.admitSegments(t.Context(), windowSegmentsPerProcessor, false)
 			testcheck.RequireNoError(t, err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := window.admitSegments(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := window.admitSegments(ctx, 1, false); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("admitSegments returned %v in a full window, expected %v", err, context.DeadlineExceeded)
 		}
 		leave()
-		_, err := window.admitSegments(t.Context(), windowSegmentsPerProcessor)
+		_, err := window.admitSegments(t.Context(), windowSegmentsPerProcessor, false)
 		testcheck.RequireNoError(t, err)
 	})
 }
@@ -38,16 +41,41 @@ func TestSaturatedProcessKeepsAMinimumCommitRate(t *testing.T) {
 		startedAt := time.Now()
 		for range 10 * window.processorCount {
 			go func() {
-				if leave, err := window.admitSegments(t.Context(), 100); err == nil {
+				if leave, err := window.admitSegments(t.Context(), 100, false); err == nil {
 					leave()
 				}
 			}()
 		}
 		time.Sleep(time.Nanosecond)
-		_, err := window.admitSegments(t.Context(), 0)
+		_, err := window.admitSegments(t.Context(), 0, false)
 		testcheck.RequireNoError(t, err)
 		if duration := time.Since(startedAt).Round(time.Millisecond); duration != time.Second {
 			t.Errorf("1,000 segments for each processor took %s, expected 1s", duration)
+		}
+	})
+}
+
+func TestUrgentCommitWaitsForAtMostOneOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newCommitWindow()
+		window.segments = semaphore.NewWeighted(1)
+		window.waitForProcessor = func(time.Duration) {}
+		leave, err := window.admitSegments(t.Context(), 1, false)
+		testcheck.RequireNoError(t, err)
+		var admissions []bool
+		for _, isUrgent := range []bool{false, false, false, true} {
+			go func() {
+				if leave, err := window.admitSegments(t.Context(), 1, isUrgent); err == nil {
+					admissions = append(admissions, isUrgent)
+					leave()
+				}
+			}()
+			synctest.Wait()
+		}
+		leave()
+		synctest.Wait()
+		if expected := []bool{false, true, false, false}; !slices.Equal(admissions, expected) {
+			t.Errorf("the admitted commits have isUrgent %v, expected %v", admissions, expected)
 		}
 	})
 }

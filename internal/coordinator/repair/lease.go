@@ -63,8 +63,9 @@ func (service *Service) LeaseSegments(
 	}
 	leaseID := queue.LeaseID(response.LeaseId)
 	limit := queue.Limit{
-		Worker:  ranking.WorkerID(request.WorkerId),
-		MaxRank: ranking.Rank(request.MaxRank),
+		Worker:    ranking.WorkerID(request.WorkerId),
+		MaxRank:   ranking.Rank(request.MaxRank),
+		UrgentEnd: ranking.Rank(assessor.UrgentThreshold),
 		Load: ranking.Load{
 			SegmentCount: int64(min(request.MaxSegments, maxLeaseSegments)),
 			ByteCount:    int64(min(request.MaxBytes, math.MaxInt64)),
@@ -238,7 +239,10 @@ func (service *Service) restoreLease(
 	if err != nil {
 		return err
 	}
-	limit := queue.Limit{Worker: ranking.WorkerID(restored.WorkerId), MaxRank: ranking.Rank(restored.MaxRank)}
+	limit := queue.Limit{
+		Worker: ranking.WorkerID(restored.WorkerId), MaxRank: ranking.Rank(restored.MaxRank),
+		UrgentEnd: ranking.Rank(assessor.UrgentThreshold),
+	}
 	repairQueue.RestoreLease(queue.LeaseID(restored.LeaseId), limit, items, time.Now())
 	return nil
 }

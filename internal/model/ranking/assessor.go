@@ -21,6 +21,8 @@ type Assessor struct {
 	// holder takes the place of at most one of those targets.
 	reachableHealths  [placement.ForExit + 1]int
 	hasVettingTargets bool
+	// failingRegions is the argument of WithFailingRegions.
+	failingRegions []fleet.RegionID
 	// counters holds values of type *counter.
 	counters *sync.Pool
 }

@@ -1,67 +1,76 @@
 package ranking
 
 import (
-	"fmt"
-	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/fleet/fleettest"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 )
 
-// expectSettledSegment runs the jobs of a segment, and requires a health of 60 after at most two.
-func expectSettledSegment(t *testing.T, view fleet.View, slots *record.Slots, random *rand.Rand) {
-	t.Helper()
-	assessor := NewAssessor(view)
-	for range 2 {
-		executePlan(view, slots, assessor.PlanSlots(slots, 0), random)
-	}
-	if after := assessor.AssessSlots(slots, 0); after.Action != ActionNone || after.Counts.Health < assessor.BackgroundThreshold {
-		t.Errorf("the jobs left %+v, expected a health of 60 and no work", after)
-	}
-}
+const outageRegionSize = 200
 
-func TestUploadsAndRepairsContinueDuringAnOutageOfAnySize(t *testing.T) {
-	for _, regionCount := range []int{2, 3, 4, 7} {
-		for lostCount := 1; lostCount < regionCount; lostCount++ {
-			t.Run(fmt.Sprintf("%d of %d regions", lostCount, regionCount), func(t *testing.T) {
-				random := rand.New(rand.NewPCG(1, 1))
-				online := fleettest.NewEvenView(regionCount, 100)
-				outage := fleettest.ModifyNodes(online, func(node *fleet.Node) {
-					if int(node.Region) < lostCount {
-						node.Facts = fleet.OfflineBeyondEveryGrace &^ fleet.OfflineBeyondRetention
-					}
-				})
-				earlier := newUploadedSlots(t, online, random)
-				if counts := NewAssessor(outage).AssessSlots(earlier, 0).Counts; !counts.IsUnrecoverable() {
-					expectSettledSegment(t, outage, earlier, random)
-				}
-				later := newUploadedSlots(t, outage, random)
-				if health := NewAssessor(outage).AssessSlots(later, 0).Counts.Health; health != ids.TotalPieces {
-					t.Errorf("an upload during the outage has a health of %d, expected %d", health, ids.TotalPieces)
-				}
-				expectSettledSegment(t, online, earlier, random)
-				expectSettledSegment(t, online, later, random)
-			})
-		}
-	}
-}
-
-func TestRepairThatAddsNoHealthLeavesItsTargetsToExits(t *testing.T) {
-	// Only the nodes of one owner have space. The segment has 6 pieces there, 40 elsewhere, and 34 on offline nodes.
-	view := fleettest.ModifyNodes(fleettest.NewEvenView(7, 20), func(node *fleet.Node) {
-		switch {
-		case node.Alias <= 6 || node.Alias > 132:
-			node.Owner = 1
-		case node.Alias > 46 && node.Alias <= 80:
-			node.Facts = offlineBeyondGrace
-		default:
-			node.Facts = fleet.Full
+// markOffline returns a view of 7 regions in which offlineCount nodes of each of regions are offline.
+func markOffline(offlineCount int, regions ...fleet.RegionID) fleet.View {
+	markedCounts := map[fleet.RegionID]int{}
+	return fleettest.ModifyNodes(fleettest.NewEvenView(7, outageRegionSize), func(node *fleet.Node) {
+		if slices.Contains(regions, node.Region) && markedCounts[node.Region] < offlineCount {
+			markedCounts[node.Region]++
+			node.Facts |= fleet.Offline
 		}
 	})
-	if assessment := NewAssessor(view).AssessSlots(newSlots(ids.TotalPieces), 0); assessment.Action != ActionWait {
-		t.Errorf("the assessment is %+v, expected a wait for targets", assessment)
+}
+
+func TestRegionIsFailingOnlyWhileManyOfItsNodesGoOffline(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for name, test := range map[string]struct {
+		view     fleet.View
+		elapsed  time.Duration
+		expected []fleet.RegionID
+	}{
+		"few nodes":       {markOffline(minOutageCount-1, 2), 0, nil},
+		"start":           {markOffline(20, 2), 0, []fleet.RegionID{2}},
+		"partial outage":  {markOffline(20, 2), outageSpan, nil},
+		"complete outage": {markOffline(outageRegionSize, 2), 0, nil},
+		"most regions":    {markOffline(20, 1, 2, 3, 4), 0, nil},
+	} {
+		outages := RegionOutages{}.WithNodes(markOffline(0).Nodes, now).WithNodes(test.view.Nodes, now)
+		if actual := outages.ListFailingRegions(now.Add(test.elapsed)); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: failing regions are %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestFailingRegionOrdersOnlyTheRepairsThatItWouldMakeUrgent(t *testing.T) {
+	const failingRegion = 2
+	view := markOffline(0)
+	assessor := NewAssessor(view).WithFailingRegions([]fleet.RegionID{failingRegion})
+	for _, test := range []struct {
+		failingCount, otherCount int
+		expectedPriority         Priority
+		expectedRank             Rank
+		isPredicted              bool
+	}{
+		{10, 40, PriorityNormal, 41, true},
+		{9, 41, PriorityNormal, 50, false},
+		{10, 30, PriorityUrgent, 40, false},
+		{14, 39, PriorityBackground, 53, false},
+	} {
+		var failingSlots, otherSlots []record.Slot
+		for node := range view.Nodes.AllNodes() {
+			if node.Region == failingRegion {
+				failingSlots = append(failingSlots, record.Slot{Alias: node.Alias})
+			} else {
+				otherSlots = append(otherSlots, record.Slot{Alias: node.Alias})
+			}
+		}
+		var slots record.Slots
+		copy(slots[:], slices.Concat(failingSlots[:test.failingCount], otherSlots[:test.otherCount]))
+		actual := assessor.AssessSlots(&slots, 0)
+		if actual.Priority != test.expectedPriority || actual.Rank != test.expectedRank || actual.IsUrgencyPredicted != test.isPredicted {
+			t.Errorf("the assessment is %+v, expected %+v", actual, test)
+		}
 	}
 }

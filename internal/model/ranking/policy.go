@@ -106,6 +106,8 @@ type Assessment struct {
 	TargetCount int
 	// The remaining fields are set if Action.IsQueued.
 	Rank Rank
+	// IsUrgencyPredicted is set for a repair of PriorityNormal that an outage in progress is about to make urgent.
+	IsUrgencyPredicted bool
 	// MinTargetCount is the number of writes without which the work must read nothing.
 	MinTargetCount int
 	// WriteCount is the number of slots to fill if targets exist for all.

@@ -27,6 +27,7 @@ func (assessor *Assessor) assessSegment(segment *segmentInput) (assessment Asses
 	assessment.Priority, _ = assessor.getPriority(counts)
 	if assessment.Priority != PriorityNone || counts.Movable > 0 {
 		sources = assessor.chooseWork(&assessment, segment)
+		assessor.predictUrgency(&assessment, aliases)
 		return assessment, sources
 	}
 	if counts.minSurvivors < ids.RequiredPieces && counts.Health >= assessor.getSettledHealth() &&

@@ -229,6 +229,7 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	}
 	worker.batchSizer.recordBatch(segmentCount, maxDuration)
 	batch.jobs = slices.Concat(jobsByShard...)
+	promotePredictedJobs(batch.jobs)
 	return batch, errors.Join(errs...)
 }
 
@@ -291,6 +292,7 @@ func (batch *batch) leaseJobs(workerContext context.Context, assignment *repairp
 		return nil, err
 	}
 	assessor := worker.policies.getAssessor(view).LimitRestoredHealth(lease.maxRestoredHealth)
+	assessor = assessor.WithFailingRegions(worker.getTargetPolicy().failingRegions)
 	lease.urgentThreshold = assessor.UrgentThreshold
 	jobs := make([]*job, len(response.Records))
 	tasks := make(map[ids.SegmentID]*segmentTask, len(jobs))

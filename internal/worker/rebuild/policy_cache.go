@@ -28,7 +28,7 @@ type policyCache struct {
 // viewPolicies is what the jobs derive from one fleet view.
 type viewPolicies struct {
 	assessor *ranking.Assessor
-	outages  regionOutages
+	outages  ranking.RegionOutages
 	// mutex guards targets, which is replaced when it expires.
 	mutex   sync.Mutex
 	targets *targetPolicy
@@ -38,7 +38,7 @@ type viewPolicies struct {
 type targetPolicy struct {
 	view      fleet.View
 	expiresAt time.Time
-	// failingRegions is the result of regionOutages.listFailingRegions.
+	// failingRegions is the result of ranking.RegionOutages.ListFailingRegions.
 	failingRegions []fleet.RegionID
 	// responsive omits those and the nodes whose transfers fail, and fallback includes them. Both have the goals of
 	// view, which the shards enforce.
@@ -52,7 +52,7 @@ func newPolicyCache(source fleet.Source, listFailingNodes func() []ids.NodeAlias
 		if previous != nil {
 			policies.outages = previous.outages
 		}
-		policies.outages = policies.outages.withNodes(view.Nodes, time.Now())
+		policies.outages = policies.outages.WithNodes(view.Nodes, time.Now())
 		policies.updateTargets(listFailingNodes())
 		return policies
 	}
@@ -84,7 +84,7 @@ func (cache *policyCache) getTargetPolicy() *targetPolicy {
 }
 
 func (policies *viewPolicies) updateTargets(failingNodes []ids.NodeAlias) {
-	policies.targets = newTargetPolicy(policies.assessor.GetSelector(), failingNodes, policies.outages.listFailingRegions(time.Now()))
+	policies.targets = newTargetPolicy(policies.assessor.GetSelector(), failingNodes, policies.outages.ListFailingRegions(time.Now()))
 }
 
 func newTargetPolicy(selector *placement.Selector, failingNodes []ids.NodeAlias, failingRegions []fleet.RegionID) *targetPolicy {

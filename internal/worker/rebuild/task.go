@@ -67,7 +67,7 @@ type segmentTask struct {
 	class workClass
 	// isRepair is false for a move.
 	isRepair bool
-	// isUrgent is set if the segment has been urgent at any time.
+	// isUrgent is set if the segment has been urgent at any time, or has had a job of classUrgent.
 	isUrgent bool
 	// hasJob is set while a further job runs, and isFinished once the task has its final result.
 	hasJob, isFinished bool

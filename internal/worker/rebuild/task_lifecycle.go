@@ -16,7 +16,7 @@ func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 	task.hasJob = false
 	task.purpose = job.purpose
 	task.assessedView = 0
-	task.isUrgent = task.isUrgent || classifyWork(&job.plan.Assessment) == classUrgent
+	task.isUrgent = task.isUrgent || job.class == classUrgent || classifyWork(&job.plan.Assessment) == classUrgent
 	task.isRepair = job.plan.Action == ranking.ActionRepair || job.plan.Action == ranking.ActionSalvage
 	task.uncopiedSlots = job.uncopiedSlots
 	task.fallbackSlots = job.plan.FallbackSlots

@@ -30,6 +30,8 @@ type LeaseID uint64
 type lease struct {
 	worker            ranking.WorkerID
 	startedAt, expiry time.Time
+	// urgentEnd is that of Limit.
+	urgentEnd ranking.Rank
 	// segments and byteCount include the segments that have since left the lease.
 	segments  []ids.SegmentID
 	byteCount int64
@@ -59,6 +61,8 @@ type Limit struct {
 	Worker ranking.WorkerID
 	// MaxRank selects ranks as in ranking.Rank.IsSelectedBy.
 	MaxRank ranking.Rank
+	// UrgentEnd is the lowest rank that is not urgent.
+	UrgentEnd ranking.Rank
 	// Load may be exceeded in bytes by a lease of one segment.
 	Load ranking.Load
 }
@@ -72,7 +76,7 @@ func (queue *Queue) Lease(id LeaseID, limit Limit, now time.Time) []ids.SegmentI
 	if limit.MaxRank >= ranking.RankSalvage {
 		rank = limit.MaxRank
 	}
-	created := queue.createLease(id, limit.Worker, now)
+	created := queue.createLease(id, limit, now)
 	for rank <= limit.MaxRank {
 		index := queue.waiting[rank].head
 		if index == 0 {
@@ -89,8 +93,8 @@ func (queue *Queue) Lease(id LeaseID, limit Limit, now time.Time) []ids.SegmentI
 }
 
 // createLease adds a lease without segments.
-func (queue *Queue) createLease(id LeaseID, worker ranking.WorkerID, now time.Time) *lease {
-	created := &lease{worker: worker, startedAt: now, expiry: now.Add(ranking.LeaseDuration)}
+func (queue *Queue) createLease(id LeaseID, limit Limit, now time.Time) *lease {
+	created := &lease{worker: limit.Worker, urgentEnd: limit.UrgentEnd, startedAt: now, expiry: now.Add(ranking.LeaseDuration)}
 	queue.leases[id] = created
 	return created
 }
@@ -104,6 +108,7 @@ func (queue *Queue) leaseEntry(id LeaseID, index entryIndex, item Item) {
 	leased.isSalvageLeased = item.IsUrgentSalvage
 	leased.leaseAge = 0
 	queue.leases[id].addItem(item)
+	queue.addDuplicateCredit(leased)
 }
 
 // Renew extends the lease, and returns the segments that it has lost since the last call. isKnown is false if
@@ -183,7 +188,7 @@ func (queue *Queue) RestoreLease(id LeaseID, limit Limit, items []Item, now time
 	if queue.leases[id] != nil {
 		return
 	}
-	restored := queue.createLease(id, limit.Worker, now)
+	restored := queue.createLease(id, limit, now)
 	for _, item := range items {
 		queue.offerItem(item) // The first scan may not have reached it.
 		index, found := queue.indexes[item.ID]

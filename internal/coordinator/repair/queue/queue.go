@@ -4,6 +4,7 @@
 package queue
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +54,8 @@ type Queue struct {
 	salvageFailureCount int
 	trial               trialRetry
 	nextTrialAt         time.Time
+	// duplicateCredit is in leased segments. See leasedSegmentsPerDuplicate.
+	duplicateCredit int
 }
 
 // New returns an empty queue. now is any reading of the callers' monotonic clock.
@@ -85,6 +88,9 @@ func (queue *Queue) offerItem(item Item) (isDeferred bool) {
 		}
 		if nextState == stateLeased && offered.leasedRank.IsSupersededBy(item.getWorkRank()) {
 			queue.revokeEntry(index)
+			nextState = stateWaiting
+		}
+		if nextState == stateLeased && queue.tryChargeDuplicate(offered, item) {
 			nextState = stateWaiting
 		}
 		if nextState == stateLeased && item.Rank == ranking.RankRestoringMove {
@@ -192,6 +198,16 @@ func (queue *Queue) SumLoadBelow(end ranking.Rank) (sum ranking.Load) {
 		}
 	}
 	return sum
+}
+
+// HasRankBelow reports whether one of segments is in the queue, in any state, with a rank below end.
+func (queue *Queue) HasRankBelow(segments []ids.SegmentID, end ranking.Rank) bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return slices.ContainsFunc(segments, func(segment ids.SegmentID) bool {
+		index, found := queue.indexes[segment]
+		return found && queue.arena.entries[index].rank < end
+	})
 }
 
 // makeRoom reports whether added may wait, and discards the highest-ranked repair, or a move that is not

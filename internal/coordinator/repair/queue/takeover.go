@@ -111,7 +111,7 @@ func (queue *Queue) TakeOver(
 	slices.SortStableFunc(overdueIndexes, func(left, right entryIndex) int {
 		return cmp.Compare(entries[left].rank, entries[right].rank)
 	})
-	created := queue.createLease(id, limit.Worker, now)
+	created := queue.createLease(id, limit, now)
 	created.isTakeover = true
 	// minAge is a multiple of the duration of the worker's own jobs.
 	trialDuration = minAge / 2
