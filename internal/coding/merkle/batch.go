@@ -20,10 +20,18 @@ const (
 
 var pieceNodePrefixes = slices.Repeat([]byte{domainPieceNode}, laneCount)
 
+// takeLanes removes and returns up to laneCount of items. With slices.Chunk, they would escape to the heap.
+func takeLanes[Item any](items *[]Item) []Item {
+	batch := (*items)[:min(len(*items), laneCount)]
+	*items = (*items)[len(batch):]
+	return batch
+}
+
 // AppendStripeLeaves appends, for each i, the leaf hash of shares[i], which is stripe
 // stripeIndex of piece numbers[i].
 func AppendStripeLeaves(leaves []byte, stripeIndex int, numbers []ids.PieceNumber, shares [][]byte) []byte {
-	for batch := range slices.Chunk(numbers, laneCount) {
+	for len(numbers) > 0 {
+		batch := takeLanes(&numbers)
 		prefixes := make([]byte, 0, laneCount*leafPrefixSize)
 		for _, number := range batch {
 			prefixes = appendLeafPrefix(prefixes, number, stripeIndex)
@@ -36,7 +44,8 @@ func AppendStripeLeaves(leaves []byte, stripeIndex int, numbers []ids.PieceNumbe
 
 // appendPieceRoots appends, for each i, the result of hashLeaves for piece numbers[i] with the leaf hashes leaves[i].
 func appendPieceRoots(pieceRoots []byte, geometry Geometry, numbers []ids.PieceNumber, leaves [][]byte) []byte {
-	for batch := range slices.Chunk(numbers, laneCount) {
+	for len(numbers) > 0 {
+		batch := takeLanes(&numbers)
 		prefixes := make([]byte, 0, laneCount*rootPrefixSize)
 		var treeRoots [laneCount]ids.Hash
 		var bodies [laneCount][]byte

@@ -3,7 +3,6 @@ package merkle
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/nimbara/nimbara/internal/coding/sha256batch"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -99,8 +98,8 @@ func (tree *SegmentTree) ComputeRoot() ids.Hash {
 				nodes = append(nodes, node)
 			}
 		}
-		for batch := range slices.Chunk(nodes, laneCount) {
-			tree.hashNodes(batch)
+		for len(nodes) > 0 {
+			tree.hashNodes(takeLanes(&nodes))
 		}
 	}
 	return ids.Hash(tree.getNodeHash(rootNode))

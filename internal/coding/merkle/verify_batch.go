@@ -64,6 +64,7 @@ func verifySingleShares(batch []Verification) bool {
 	pieceRoots := appendPieceRoots(make([]byte, 0, laneCount*HashSize), batch[0].Geometry, numbers, bodies)
 	hashes := append(make([]byte, 0, laneCount*HashSize), pieceRoots...)
 	var pairs [laneCount][2 * HashSize]byte
+	var messages [laneCount][]byte
 	for level := range segmentTreeHeight {
 		for index, number := range numbers {
 			node := (firstLeafNode + int(number)) >> level
@@ -71,11 +72,11 @@ func verifySingleShares(batch []Verification) bool {
 			if !isCanonical(node^1, sibling) {
 				return false
 			}
-			bodies[index] = pairs[index][:]
-			*(*ids.Hash)(bodies[index][node&1*HashSize:]) = getHash(hashes, index)
-			*(*ids.Hash)(bodies[index][(node^1)&1*HashSize:]) = sibling
+			messages[index] = pairs[index][:]
+			*(*ids.Hash)(messages[index][node&1*HashSize:]) = getHash(hashes, index)
+			*(*ids.Hash)(messages[index][(node^1)&1*HashSize:]) = sibling
 		}
-		hashes = sha256batch.AppendDigests(hashes[:0], segmentNodePrefixes[:len(batch)], bodies)
+		hashes = sha256batch.AppendDigests(hashes[:0], segmentNodePrefixes[:len(batch)], messages[:len(batch)])
 	}
 	for index := range batch {
 		if !bytes.Equal(hashes[index*HashSize:][:HashSize], batch[index].Root[:]) {

@@ -93,7 +93,9 @@ func (limiter *Limiter) AcquireWithoutReserve(ctx context.Context, clientID uint
 
 func (limiter *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
 	permit.limiter = limiter
-	limiter.addWaiter(permit)
+	if isAdmitted := limiter.addWaiter(permit); isAdmitted {
+		return permit, nil
+	}
 	for {
 		select {
 		case <-permit.waiter.WatchAdmission():
@@ -107,7 +109,7 @@ func (limiter *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Per
 	}
 }
 
-func (limiter *Limiter) addWaiter(permit *Permit) {
+func (limiter *Limiter) addWaiter(permit *Permit) (isAdmitted bool) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if limiter.waiters == nil {
@@ -121,6 +123,7 @@ func (limiter *Limiter) addWaiter(permit *Permit) {
 	}
 	permit.waiter = limiter.waiters[permit.clientID].Add(permit, waitqueue.GetUrgencyRank(permit.isUrgent))
 	limiter.admitWaiters(time.Now())
+	return permit.isActive
 }
 
 // admitProbe admits one waiter beyond the limit, at most once per probeInterval.

@@ -140,13 +140,17 @@ func (call *call) appendRequest(added request) {
 	// The calls of a repair batch have hundreds of requests, which doubling would copy eight times.
 	const growthFactor = 4
 	if count := len(call.requests); count == cap(call.requests) {
-		grown := requestSlices.Get(growthFactor * count)
-		copy(grown.Items, call.requests)
-		call.pooledRequests.Release()
-		call.pooledRequests = grown
-		call.requests = grown.Items[:count]
+		call.reserveRequests(growthFactor * count)
 	}
 	call.requests = append(call.requests, added)
+}
+
+func (call *call) reserveRequests(capacity int) {
+	grown := requestSlices.Get(min(capacity, maxCallRequests))
+	count := copy(grown.Items, call.requests)
+	call.pooledRequests.Release()
+	call.pooledRequests = grown
+	call.requests = grown.Items[:count]
 }
 
 func (call *call) releaseRequests() {

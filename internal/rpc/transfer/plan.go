@@ -46,7 +46,8 @@ type plannedNode struct {
 	suspectedAt time.Time
 	// isConnectionStalled is set if a call or a dial has made no progress for minStallTimeout.
 	isConnectionStalled bool
-	// isSpared is set by spareNodes.
+	// spareNodes sets isSpared, and pieceCount to the number of reads that the node could serve.
+	pieceCount  int
 	isSpared    bool
 	plannedSize int
 	// openCall is the last call to the node.
@@ -117,6 +118,9 @@ func (plan *plan) addRequest(node *fleet.Node, added request) *call {
 		created.direction = plan.direction
 		created.rank = plan.session.getRank()
 		created.createdAt = plan.now
+		if planned.pieceCount > 1 {
+			created.reserveRequests(planned.pieceCount)
+		}
 		planned.openCall = created
 		plan.calls = append(plan.calls, plannedCall{call: created, isConnected: planned.isConnected})
 	}

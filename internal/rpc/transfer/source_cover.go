@@ -68,13 +68,13 @@ func (plan *plan) listCoverNodes(reads []*Read) (nodes []coverNode, surplusCount
 			}
 		}
 	}
-	pieceCounts := make([]int, len(plan.nodes))
 	for _, held := range holdings {
-		pieceCounts[held.nodeIndex]++
+		plan.nodes[held.nodeIndex].pieceCount++
 	}
 	nodes = make([]coverNode, len(plan.nodes))
 	storage := make([]int32, len(holdings))
-	for nodeIndex, pieceCount := range pieceCounts {
+	for nodeIndex := range nodes {
+		pieceCount := plan.nodes[nodeIndex].pieceCount
 		nodes[nodeIndex] = coverNode{nodeIndex: nodeIndex, readIndexes: storage[:0:pieceCount]}
 		storage = storage[pieceCount:]
 	}

@@ -55,7 +55,7 @@ type delivery struct {
 	memoryBytes   [memoryUseCount]int64
 	overheadBytes int64
 	// unusedBlocks wait for releaseUnusedBlocks.
-	unusedBlocks [][]*bufferpool.Buffer
+	unusedBlocks []*bufferpool.Buffer
 
 	queue    pieceQueue
 	sessions writeSessions

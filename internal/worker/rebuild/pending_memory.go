@@ -34,7 +34,8 @@ func (delivery *delivery) accountPieces(task *segmentTask, pieceCount int) {
 func (delivery *delivery) updateMemoryUse(piece *piece) {
 	isReferenced := len(piece.writes) > 0 || piece.isSpooling
 	if !isReferenced && (piece.hasEnded || piece.spoolEntry != nil) {
-		delivery.unusedBlocks = append(delivery.unusedBlocks, piece.blocks)
+		delivery.unusedBlocks = append(delivery.unusedBlocks, piece.blocks...)
+		clear(piece.blocks)
 		piece.blocks = nil
 	}
 	if !isReferenced && piece.hasEnded && piece.spoolEntry != nil {
@@ -62,10 +63,8 @@ func (delivery *delivery) releaseUnusedBlocks() {
 	}
 	delivery.unusedBlocks = nil
 	delivery.worker.goroutines.Go(func() {
-		for _, blocks := range unusedBlocks {
-			for _, block := range blocks {
-				block.Release()
-			}
+		for _, block := range unusedBlocks {
+			block.Release()
 		}
 	})
 }

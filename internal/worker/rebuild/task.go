@@ -135,6 +135,8 @@ type piece struct {
 	target *fleet.Node
 	// blocks has the data of each range. It is nil while the data is only in the spool.
 	blocks []*bufferpool.Buffer
+	// inlineBlocks is the memory of blocks for a piece of one range.
+	inlineBlocks [1]*bufferpool.Buffer
 	// spoolEntry is nil unless the spool has the data.
 	spoolEntry *spillfile.Entry
 
@@ -162,7 +164,7 @@ type piece struct {
 // allocateBlock returns the memory of one range.
 func (piece *piece) allocateBlock(stripes merkle.StripeRange) []byte {
 	if piece.blocks == nil {
-		piece.blocks = make([]*bufferpool.Buffer, piece.task.getRangeCount())
+		piece.blocks = append(piece.inlineBlocks[:0], make([]*bufferpool.Buffer, piece.task.getRangeCount())...)
 	}
 	_, length := piece.task.layout.GetByteRange(stripes)
 	block := bufferpool.Get(length)
@@ -175,6 +177,7 @@ func (piece *piece) releaseBlocks() {
 	for _, block := range piece.blocks {
 		block.Release()
 	}
+	clear(piece.blocks)
 	piece.blocks = nil
 }
 
