@@ -54,7 +54,7 @@ func connectClients(ctx context.Context, bed *testbed.Testbed, clientCount int) 
 	}
 	err = workload.ForEachIndex(len(clients.nodes), len(clients.nodes), func(nodeIndex int) (err error) {
 		for index, pool := range clients.pools {
-			if err := clients.putPiece(ctx, pool, clients.nodes[nodeIndex], clients.storedPieces[index]); err != nil {
+			if err := clients.putPieces(ctx, pool, clients.nodes[nodeIndex], piecerpc.Foreground, clients.storedPieces[index]); err != nil {
 				return err
 			}
 		}
@@ -96,35 +96,71 @@ func (clients *clientSet) newOrder(node *fleet.Node, action order.Action, piece 
 	return signed
 }
 
-func (clients *clientSet) putPiece(ctx context.Context, pool *piecerpc.Pool, node *fleet.Node, piece ids.PieceID) error {
-	item := clients.content
-	item.Order = clients.newOrder(node, order.ActionPut, piece)
-	call := &piecerpc.Call{Node: getEndpoint(node), Puts: []piecerpc.PutItem{item}}
+// callShape is the priority and the size of a call.
+type callShape struct {
+	priority   piecerpc.Priority
+	pieceCount int
+}
+
+var (
+	customerCall = callShape{priority: piecerpc.Foreground, pieceCount: 1}
+	// These two are the calls of a repair batch among 20,000 nodes.
+	repairGet = callShape{priority: piecerpc.Background, pieceCount: 21}
+	repairPut = callShape{priority: piecerpc.Background, pieceCount: 384}
+)
+
+// drawPool leaves most connections without background calls, which tells a node that it has customers.
+func (clients *clientSet) drawPool(shape callShape) *piecerpc.Pool {
+	if shape.priority == piecerpc.Background {
+		return drawElement(clients.pools[:(len(clients.pools)+3)/4])
+	}
+	return drawElement(clients.pools)
+}
+
+func (clients *clientSet) putPieces(
+	ctx context.Context, pool *piecerpc.Pool, node *fleet.Node, priority piecerpc.Priority, pieces ...ids.PieceID,
+) error {
+	call := &piecerpc.Call{Node: getEndpoint(node), Priority: priority}
 	defer call.Release()
+	for _, piece := range pieces {
+		item := clients.content
+		item.Order = clients.newOrder(node, order.ActionPut, piece)
+		call.Puts = append(call.Puts, item)
+	}
 	if err := pool.Do(ctx, call); err != nil {
 		return err
 	}
-	if status := call.PutResults[0].Status; status != piecerpc.StatusOK {
-		return fmt.Errorf("put of piece %s has status %q, expected %q", piece, status, piecerpc.StatusOK)
+	for index, result := range call.PutResults {
+		if result.Status != piecerpc.StatusOK {
+			return fmt.Errorf("put of piece %s has status %q, expected %q", pieces[index], result.Status, piecerpc.StatusOK)
+		}
 	}
 	return nil
 }
 
-func (clients *clientSet) putRandomPiece(ctx context.Context) error {
-	return clients.putPiece(ctx, drawElement(clients.pools), drawElement(clients.nodes), clients.newPieceID())
+func (clients *clientSet) putRandomPieces(ctx context.Context, shape callShape) error {
+	pieces := make([]ids.PieceID, shape.pieceCount)
+	for index := range pieces {
+		pieces[index] = clients.newPieceID()
+	}
+	return clients.putPieces(ctx, clients.drawPool(shape), drawElement(clients.nodes), shape.priority, pieces...)
 }
 
-func (clients *clientSet) getRandomPiece(ctx context.Context) error {
-	node, piece := drawElement(clients.nodes), drawElement(clients.storedPieces)
-	item := piecerpc.GetItem{Order: clients.newOrder(node, order.ActionGet, piece)}
-	call := &piecerpc.Call{Node: getEndpoint(node), Gets: []piecerpc.GetItem{item}}
+func (clients *clientSet) getRandomPieces(ctx context.Context, shape callShape) error {
+	node := drawElement(clients.nodes)
+	call := &piecerpc.Call{Node: getEndpoint(node), Priority: shape.priority}
 	defer call.Release()
-	if err := drawElement(clients.pools).Do(ctx, call); err != nil {
+	for range shape.pieceCount {
+		call.Gets = append(call.Gets, piecerpc.GetItem{Order: clients.newOrder(node, order.ActionGet, drawElement(clients.storedPieces))})
+	}
+	if err := clients.drawPool(shape).Do(ctx, call); err != nil {
 		return err
 	}
-	if result := call.GetResults[0]; !bytes.Equal(result.Data, clients.content.Data) {
-		return fmt.Errorf("get of piece %s has status %q and %d bytes, expected the %d stored ones",
-			piece, result.Status, len(result.Data), len(clients.content.Data))
+	for index, result := range call.GetResults {
+		if !bytes.Equal(result.Data, clients.content.Data) {
+			return fmt.Errorf("get of piece %s has status %q and %d bytes, expected the %d stored ones",
+				call.Gets[index].Order.Piece, result.Status, len(result.Data), len(clients.content.Data))
+		}
 	}
 	return nil
 }

@@ -9,10 +9,18 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/lab/measure"
 	"github.com/nimbara/nimbara/internal/lab/testbed"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
+)
+
+// These rates are relative to Options.CallsPerSecond. Their defaults are those of 60,000 repaired segments a second
+// among 17,000 nodes.
+const (
+	repairGetRate = 0.3
+	repairPutRate = 0.015
 )
 
 // Options configures Run.
@@ -31,6 +39,9 @@ type Result struct {
 	Put  PhaseResult `json:"put"`
 	Get  PhaseResult `json:"get"`
 	Dial PhaseResult `json:"dial"`
+	// These calls run beside those of Get, whose CPU time is subtracted.
+	RepairGet PhaseResult `json:"repair_get"`
+	RepairPut PhaseResult `json:"repair_put"`
 }
 
 // PhaseResult describes calls of one kind. CPU time includes the nodes' heartbeats and other idle work.
@@ -50,7 +61,7 @@ func NewCommand() *cobra.Command {
 	options.CoordinatorCount = 1
 	options.WorkerCount = 0
 	command := testbed.NewCommand("node-machine",
-		"Measure the CPU time of a lightly loaded node for a 1 KiB put, a get and a dial", &options.Options,
+		"Measure the CPU time of a lightly loaded node for a 1 KiB put, a get, a dial and the calls of a repair", &options.Options,
 		func(ctx context.Context) (Result, error) { return Run(ctx, options) })
 	flags := command.Flags()
 	flags.IntVar(&options.ClientCount, "clients", 112, "number of connections to each node")
@@ -74,27 +85,42 @@ func Run(ctx context.Context, options Options) (result Result, err error) {
 		if err := pinNodesToLastCore(bed); err != nil {
 			return err
 		}
-		measurePhase := func(send func(context.Context) error) (PhaseResult, error) {
-			return measureCalls(ctx, bed, options, send)
+		measurePhase := func(relativeRate float64, send func() error) (PhaseResult, error) {
+			return measureCalls(ctx, bed, relativeRate*options.CallsPerSecond*float64(options.NodeCount), options.Duration, send)
 		}
-		var putError, getError, dialError error
-		result.Put, putError = measurePhase(callers.putRandomPiece)
-		result.Get, getError = measurePhase(callers.getRandomPiece)
-		result.Dial, dialError = measurePhase(callers.dialRandomNode)
-		return errors.Join(putError, getError, dialError)
+		measureGets := func() (PhaseResult, error) {
+			return measurePhase(1, func() error { return callers.getRandomPieces(ctx, customerCall) })
+		}
+		measureRepair := func(relativeRate float64, send func() error) (PhaseResult, error) {
+			var customers errgroup.Group
+			customers.Go(func() error {
+				_, err := measureGets()
+				return err
+			})
+			phase, err := measurePhase(relativeRate, send)
+			phase.NodeMicrosecondsPerCall *= 1 - result.Get.NodeCores/phase.NodeCores
+			return phase, errors.Join(err, customers.Wait())
+		}
+		var errs [5]error
+		result.Put, errs[0] = measurePhase(1, func() error { return callers.putRandomPieces(ctx, customerCall) })
+		result.Get, errs[1] = measureGets()
+		result.RepairGet, errs[2] = measureRepair(repairGetRate, func() error { return callers.getRandomPieces(ctx, repairGet) })
+		result.RepairPut, errs[3] = measureRepair(repairPutRate, func() error { return callers.putRandomPieces(ctx, repairPut) })
+		result.Dial, errs[4] = measurePhase(1, func() error { return callers.dialRandomNode(ctx) })
+		return errors.Join(errs[:]...)
 	})
 	return result, err
 }
 
 func measureCalls(
-	ctx context.Context, bed *testbed.Testbed, options Options, send func(context.Context) error,
+	ctx context.Context, bed *testbed.Testbed, totalRate float64, duration time.Duration, send func() error,
 ) (PhaseResult, error) {
 	before, err := bed.CPU.Read()
 	if err != nil {
 		return PhaseResult{}, err
 	}
-	totalRate, start := options.CallsPerSecond*float64(options.NodeCount), time.Now()
-	samples, callError := measure.OfferRequests(ctx, totalRate, options.Duration, func() error { return send(ctx) })
+	start := time.Now()
+	samples, callError := measure.OfferRequests(ctx, totalRate, duration, send)
 	after, err := bed.CPU.Read()
 	nodeSeconds := after.Subtract(before, 1)[devcluster.RoleNode].Seconds()
 	return PhaseResult{
