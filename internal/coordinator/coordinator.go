@@ -140,6 +140,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 
 	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified, keyVerifier.watchActivations)
 	loops = append(loops, incarnationFence.Run, resolver.resolveConflicts)
+	loops = append(loops, func(ctx context.Context) error { return trackControlWeight(ctx, machines.control, host) })
 
 	// The loops outlive ctx, because draining needs replication and the server.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -68,6 +68,11 @@ func (h *Host) tickNode(node *consensus.Node) {
 	h.confirmedClock.Store(int64(node.GetConfirmedClock()))
 }
 
+// SetControlWeight is that of consensus.Node.
+func (h *Host) SetControlWeight(shardCount int) {
+	h.updateNode(func(node *consensus.Node) { node.SetControlWeight(shardCount) })
+}
+
 // RecordCallerReport replaces the list of members to which caller, a gateway or a worker, has a bad
 // link. Those members give up their leaderships while the report is repeated.
 // It returns consensus.Node.GetOwnDelay.

@@ -87,6 +87,8 @@ type group struct {
 	leadershipEndTick int64
 	// requestRate is measured while the replica leads, and copied from the leader otherwise.
 	requestRate load
+	// weight is the argument of Node.SetControlWeight in the control group, and otherwise 0.
+	weight int
 	// lastCreatedID is the newest replica that this process created from a snapshot.
 	lastCreatedID uint64
 	// admittedReplicaID is the newest replica whose snapshot the node has requested.

@@ -43,12 +43,15 @@ func (n *Node) updateLeaderLimit(previousState pb.FitnessState) {
 	}
 }
 
-func (n *Node) getEvenShardCount() int {
+func (n *Node) getEvenShardCount() int { return (len(n.groups) - 1) / n.countReportingMembers() }
+
+// countReportingMembers includes the node.
+func (n *Node) countReportingMembers() int {
 	memberCount := 1
 	for range n.listFitnessReports() {
 		memberCount++
 	}
-	return (len(n.groups) - 1) / memberCount
+	return memberCount
 }
 
 func (n *Node) measureLedShards() (shardCount int, requestRate load) {
@@ -61,10 +64,10 @@ func (n *Node) measureLedShards() (shardCount int, requestRate load) {
 	return shardCount, requestRate
 }
 
-// mayLeadMoreShards reports whether the limit allows addedCount shards besides those that the node leads.
+// mayLeadMoreShards reports whether the limits allow addedCount shards besides those that the node leads.
 func (n *Node) mayLeadMoreShards(addedCount int) bool {
 	shardCount, _ := n.measureLedShards()
-	return n.leaderLimit.AllowsShardCount(shardCount + addedCount)
+	return n.leaderLimit.AllowsShardCount(shardCount+addedCount) && n.allowsShardsBesideControl(shardCount, addedCount)
 }
 
 // planExcessTransfer returns the transfer of a shard to the peer with the lowest load, or nil. No peer gets more

@@ -136,3 +136,32 @@ func TestRecoveredMemberSharesTheLoadOfALostMember(t *testing.T) {
 		}
 	})
 }
+
+func TestControlLeaderLeadsFewerShardsOnlyAMinuteAfterItsElection(t *testing.T) {
+	runLoadScenario(t, 5, fitDelay, func(s *simulation, _ map[*member]int) {
+		// An even share of 49 shards and this weight is 11.
+		const weight, expectedGroupCount = 8, 1 + 11 - 8
+		s.repeat(time.Second, func() {
+			for _, leader := range s.listLeaders(ids.ControlGroup) {
+				leader.node.SetControlWeight(weight)
+			}
+		})
+		first := s.getControlLeader()
+		s.waitUntil("the control leader has transferred its excess", time.Minute, func() bool {
+			return first.countLedGroups() == expectedGroupCount
+		})
+		s.advance(15 * time.Second)
+		s.expectNoElectionFor(30 * time.Second)
+
+		first.crash()
+		s.advance(10 * time.Second)
+		second := s.getControlLeader()
+		if count := second.countLedGroups(); count < 10 {
+			failf("%s leads %d groups after the failover, expected at least its previous 10", second.name, count)
+		}
+		// The remaining four members have an even share of 14.
+		s.waitUntil("its successor has transferred its excess", 70*time.Second, func() bool {
+			return second.countLedGroups() == 1+14-weight
+		})
+	})
+}
