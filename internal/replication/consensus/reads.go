@@ -9,11 +9,14 @@ import (
 )
 
 const (
-	// readRoundInterval is the age of a round in progress from which another may overlap it.
+	// immediateReadRounds of a group may be in progress at any interval. A read that waited for the end of a round
+	// would take half as long again, and send a query outside the host's batches.
+	immediateReadRounds = 4
+	// readRoundInterval is the age of the newest round from which a further one may overlap it.
 	// It is far below the round trip between data centres, and above that between racks.
 	readRoundInterval = 5 * time.Millisecond
 	// maxReadRounds bounds the overlapping rounds of a group. It covers a round trip of 80 ms.
-	maxReadRounds = 16
+	maxReadRounds = immediateReadRounds + 16
 )
 
 // readRound is the reads of one group that share a quorum round.
@@ -64,15 +67,12 @@ func (g *group) submitReads() {
 	g.queueFirstTermQueries(round)
 }
 
-// mayStartReadRound lets rounds overlap only between zones. Within one, a slow round
-// indicates overload, which further queries would increase.
 func (g *group) mayStartReadRound(now time.Duration) bool {
-	newest := g.leadership.getNewestReadRound()
-	if newest == nil {
+	roundCount := len(g.leadership.confirmingReads)
+	if roundCount < immediateReadRounds {
 		return true
 	}
-	return now-newest.startElapsed >= readRoundInterval && len(g.leadership.confirmingReads) < maxReadRounds &&
-		g.node.spansZones()
+	return roundCount < maxReadRounds && now-g.leadership.getNewestReadRound().startElapsed >= readRoundInterval
 }
 
 // getNewestReadRound returns nil if no round is in progress.

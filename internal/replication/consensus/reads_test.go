@@ -94,7 +94,6 @@ func TestReportConfirmsOnlyTheRoundsThatPrecedeItsQuery(t *testing.T) {
 	recorder := &signalRecorder{}
 	leader := newReplica(recorder)
 	leader.leadership = &leadership{term: testTerm}
-	leader.node.membership = &pb.Membership{Members: []*pb.Member{{Name: "a", Zone: "north"}, {Name: "b", Zone: "south"}}}
 	completedCount := 0
 	var queries []*pb.TermQuery
 	for range 3 {
@@ -108,5 +107,24 @@ func TestReportConfirmsOnlyTheRoundsThatPrecedeItsQuery(t *testing.T) {
 	leader.node.receiveTermReport(newTermReport(queries[2], 3))
 	if completedCount != 2 {
 		t.Errorf("%d reads completed, expected the 2 that precede the queries of both reports", completedCount)
+	}
+}
+
+func TestReadRoundsOverlapUpToTheirLimits(t *testing.T) {
+	recorder := &signalRecorder{}
+	leader := newReplica(recorder)
+	leader.leadership = &leadership{term: testTerm}
+	for _, test := range []struct {
+		interval      time.Duration
+		expectedCount int
+	}{{0, immediateReadRounds}, {readRoundInterval, maxReadRounds}} {
+		for range 2 * maxReadRounds {
+			leader.read(ignoreCompletion)
+			leader.submitReads()
+			recorder.elapsed += test.interval
+		}
+		if count := len(leader.leadership.confirmingReads); count != test.expectedCount {
+			t.Errorf("%d rounds are in progress with a read every %s, expected %d", count, test.interval, test.expectedCount)
+		}
 	}
 }
