@@ -18,12 +18,23 @@ func WithFollowerReads(ctx context.Context) context.Context {
 // AllowsFollowerReads reports whether ctx derives from WithFollowerReads.
 func AllowsFollowerReads(ctx context.Context) bool { return ctx.Value(followerReadsKey{}) != nil }
 
-// confirmRead returns once the store reflects every entry that was committed before the call.
+type unconfirmedReadsKey struct{}
+
+// WithUnconfirmedReads returns a context in which Read and OpenSnapshot omit their quorum round. A view then has every
+// proposal that has returned on this replica, but lacks the entries of a successor of which it does not know yet.
+func WithUnconfirmedReads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unconfirmedReadsKey{}, true)
+}
+
+// AllowsUnconfirmedReads reports whether ctx derives from WithUnconfirmedReads.
+func AllowsUnconfirmedReads(ctx context.Context) bool { return ctx.Value(unconfirmedReadsKey{}) != nil }
+
+// confirmRead returns once the store reflects every entry that was committed before the call, unless ctx waives that.
 func (g *hostedGroup) confirmRead(ctx context.Context) error {
 	if AllowsFollowerReads(ctx) {
 		return g.host.confirmReads(ctx, []ids.GroupID{g.id})
 	}
-	if err := g.checkRequest(ctx); err != nil {
+	if err := g.checkRequest(ctx); err != nil || AllowsUnconfirmedReads(ctx) {
 		return err
 	}
 	_, err := g.awaitFuture(ctx, g.joinRead(), consensus.ErrNotLeader)

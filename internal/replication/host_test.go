@@ -12,8 +12,10 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -183,4 +185,29 @@ func TestInitializedDirectoryIsNotReused(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "belongs to") {
 		t.Errorf("Open under another name returned %v, expected a refusal", err)
 	}
+}
+
+func TestUnconfirmedReadFollowsAProposalOnlyOnTheLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, 1, 3)
+	cluster.putAll("key", "value")
+	ctx := replication.WithUnconfirmedReads(t.Context())
+	cluster.waitUntil("one member answers", func() bool {
+		answerCount := 0
+		for _, member := range cluster.members {
+			var value []byte
+			err := member.host.GetGroup(1).Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
+				value, _, err = store.Get([]byte("key"))
+				return err
+			})
+			if err != nil {
+				continue
+			}
+			answerCount++
+			if expected := "value in shard-0"; string(value) != expected {
+				t.Errorf("%s has the value %q, expected %q", member.Name, value, expected)
+			}
+		}
+		return answerCount == 1
+	})
 }

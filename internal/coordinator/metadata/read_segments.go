@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -37,19 +38,30 @@ func ReadSegment(store kv.Reader, id ids.SegmentID) (*record.Segment, error) {
 	return view.ToSegment(), nil
 }
 
-// GetSegments is ReadSegments in one linearizable view of the shard's group.
+// GetSegments reads one linearizable view of the shard's group. It returns nil for a segment that does not exist.
 func GetSegments(
 	ctx context.Context, group replication.Group, segmentIDs []ids.SegmentID,
 ) (segments []*record.Segment, err error) {
 	err = group.Read(ctx, func(store kv.Reader, _ clustertime.Time) (err error) {
-		segments, err = ReadSegments(store, segmentIDs)
+		segments, err = readSegments(store, segmentIDs)
 		return err
 	})
 	return segments, err
 }
 
-// ReadSegments returns nil for a segment that does not exist.
-func ReadSegments(store kv.Reader, segmentIDs []ids.SegmentID) (segments []*record.Segment, err error) {
+// GetSegmentsForChange is GetSegments for a caller that uses only the immutable fields, and leaves the slots to the
+// checks of ChangeSegments. Only the absence of a segment needs a quorum round.
+func GetSegmentsForChange(
+	ctx context.Context, group replication.Group, segmentIDs []ids.SegmentID,
+) ([]*record.Segment, error) {
+	segments, err := GetSegments(replication.WithUnconfirmedReads(ctx), group, segmentIDs)
+	if err != nil || !slices.Contains(segments, nil) {
+		return segments, err
+	}
+	return GetSegments(ctx, group, segmentIDs)
+}
+
+func readSegments(store kv.Reader, segmentIDs []ids.SegmentID) (segments []*record.Segment, err error) {
 	segments = make([]*record.Segment, len(segmentIDs))
 	for index, id := range segmentIDs {
 		segments[index], err = ReadSegment(store, id)

@@ -14,7 +14,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
-	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -278,15 +277,14 @@ func (server *Server) AddReceipts(
 	}
 	late := verified.record
 	// Root and size never change, so they need no second check when the entry is applied.
-	committed, err := readGroup(
-		ctx,
-		scope.group,
-		func(store kv.Reader) (record.View, error) { return metadata.ReadSegmentView(store, late.ID) },
-	)
+	committed, err := metadata.GetSegmentsForChange(ctx, scope.group, []ids.SegmentID{late.ID})
 	if err != nil {
 		return nil, err
 	}
-	if committed.GetRoot() != late.Root || committed.GetPlaintextSize() != late.PlaintextSize {
+	if committed[0] == nil {
+		return nil, fmt.Errorf("segment %s: %w", late.ID, objecterror.ErrSegmentNotFound)
+	}
+	if committed[0].Root != late.Root || committed[0].PlaintextSize != late.PlaintextSize {
 		return nil, newArgumentError("root or size differs from the committed record of segment %s", late.ID)
 	}
 	change := metadata.SegmentChange{Segment: late.ID, Deadline: verified.ticket.Deadline}

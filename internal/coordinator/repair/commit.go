@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -114,20 +115,15 @@ func (entry *commitEntry) commit(ctx context.Context) error {
 	}
 	if len(changes) > 0 {
 		entry.reportLosses(ctx, segments, changes, outcomes)
+		ctx = replication.WithUnconfirmedReads(ctx) // The entry has confirmed the leadership to which the queue belongs.
 	}
 	return entry.updateQueue(ctx, hasProgressed)
 }
 
-// replicateResults returns the previous records, and an outcome for each change. It enters the service's window
-// after the read's quorum round, so that it holds its part for only one round trip.
+// replicateResults returns the previous records, and an outcome for each change.
 func (entry *commitEntry) replicateResults(ctx context.Context) (
 	segments []*record.Segment, changes []metadata.SegmentChange, outcomes []metadata.SegmentOutcome, err error,
 ) {
-	snapshot, err := entry.shard.group.OpenSnapshot(ctx)
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	defer snapshot.Close()
 	urgentEnd := ranking.Rank(entry.service.config.Checker.GetAssessor().UrgentThreshold)
 	isUrgent := entry.queue.HasRankBelow(entry.segmentIDs, urgentEnd)
 	leaveWindow, err := entry.service.commitWindow.admitSegments(ctx, len(entry.segmentIDs), isUrgent)
@@ -135,8 +131,7 @@ func (entry *commitEntry) replicateResults(ctx context.Context) (
 		return nil, nil, nil, err
 	}
 	defer leaveWindow()
-	// Only the immutable fields of these records are used. Apply checks the slots.
-	if segments, err = metadata.ReadSegments(snapshot, entry.segmentIDs); err != nil {
+	if segments, err = metadata.GetSegmentsForChange(ctx, entry.shard.group, entry.segmentIDs); err != nil {
 		return nil, nil, nil, err
 	}
 	batch, err := entry.verifyResults(segments)
