@@ -50,7 +50,9 @@ func getNodeParty(alias ids.NodeAlias) party {
 
 func (state *State) hasParty(owner party) bool {
 	if owner.kind == kindNode {
-		return owner.id <= math.MaxUint32 && state.core.GetNode(ids.NodeAlias(owner.id)) != nil
+		// The view has every node, and unlike core.GetNode needs no lock and no hash table.
+		view, _ := state.core.GetView()
+		return owner.id <= math.MaxUint32 && view.Nodes.GetNode(ids.NodeAlias(owner.id)) != nil
 	}
 	return owner.kind == kindAccount && state.core.GetAccount(ids.AccountID(owner.id)) != nil
 }

@@ -50,6 +50,8 @@ type Summary struct {
 	Backlog      ranking.Backlog
 	// Nodes is indexed by alias.
 	Nodes []NodeUsage
+	// ExitingAliases lists the nodes of Fleet whose exit is in progress, in ascending order.
+	ExitingAliases []ids.NodeAlias
 	// Accounts is ordered by ID, and omits accounts without segments.
 	Accounts []AccountUsage
 }
@@ -130,6 +132,11 @@ func (aggregator *aggregator) completeSummary() *Summary {
 	aggregator.nodes.flushWords()
 	summary.Nodes = aggregator.nodes.usage
 	summary.Accounts = aggregator.accounts.listUsage()
+	for node := range summary.Fleet.Nodes.AllNodes() {
+		if ranking.IsExitInProgress(node.Facts) {
+			summary.ExitingAliases = append(summary.ExitingAliases, node.Alias)
+		}
+	}
 	return &summary
 }
 

@@ -109,16 +109,13 @@ func convertSummary(summary *checker.Summary, request *repairpb.GetShardReportRe
 	for _, usage := range summary.Accounts {
 		report.StoredBytes += usage.PlaintextBytes
 	}
-	for node := range summary.Fleet.Nodes.AllNodes() {
-		usage := summary.Nodes[node.Alias]
-		remaining := usage.PieceCount + usage.LostCount
-		switch {
-		case !ranking.IsExitInProgress(node.Facts):
-		case remaining == 0:
-			report.VacatedAliases = append(report.VacatedAliases, uint32(node.Alias))
-		default:
+	for _, alias := range summary.ExitingAliases {
+		usage := summary.Nodes[alias]
+		if remaining := usage.PieceCount + usage.LostCount; remaining == 0 {
+			report.VacatedAliases = append(report.VacatedAliases, uint32(alias))
+		} else {
 			report.Exits = append(report.Exits, &repairpb.ExitBacklog{
-				NodeAlias: uint32(node.Alias), RemainingPieces: remaining, BlockedPieces: usage.BlockedCount,
+				NodeAlias: uint32(alias), RemainingPieces: remaining, BlockedPieces: usage.BlockedCount,
 			})
 		}
 	}
