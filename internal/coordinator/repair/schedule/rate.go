@@ -53,6 +53,8 @@ const (
 	maxUnusedFraction = 0.8
 	minUnusedFraction = 0.25
 	usedRateDecay     = 0.9
+	// A rate within maxUnusedInitialFactor of the initial one is kept until it is used.
+	maxUnusedInitialFactor = 1.25
 	// A worker is limited by its share if it uses limitedFraction of it.
 	limitedFraction = 0.75
 
@@ -231,6 +233,7 @@ func (controller *RateController) updateIfDue(now time.Time) {
 		controller.rate = max(grantedRate, controller.getMinRate())
 		controller.peakRate = controller.rate
 	case controller.ambient.isMeasuring():
+	case controller.isRateUnused():
 	default:
 		controller.adjustRate()
 		// A lower rate would not remove the load of urgent repair, and shows nothing about an excess that has ended.
@@ -238,6 +241,12 @@ func (controller *RateController) updateIfDue(now time.Time) {
 			controller.ambient.startMeasurementIfDue(now)
 		}
 	}
+}
+
+// isRateUnused holds while workers prepare their first calls. The customers' latency then shows nothing about the rate.
+func (controller *RateController) isRateUnused() bool {
+	return controller.limitedWorkerCount == 0 && controller.usedRate < controller.getMinRate() &&
+		controller.rate <= controller.getInitialRate()*maxUnusedInitialFactor
 }
 
 func (controller *RateController) updateLatency(counts latencyCounts, now time.Time) {

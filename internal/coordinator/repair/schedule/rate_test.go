@@ -273,3 +273,17 @@ func TestMeasurementNeedsALastingExcessAndEndsOnceTheExcessIsGone(t *testing.T) 
 		t.Error("the measurement continues after 2 s without slow transfers, expected its end")
 	}
 }
+
+// The detection of a loss slows the coordinators while the workers lease their first batches.
+func TestSlowCustomersDoNotLowerARateThatIsNotUsedYet(t *testing.T) {
+	fleet := newSimulatedFleet(1000)
+	fleet.waitingWorkerCount = simulatedWorkerCount
+	fleet.overloadedGatewayCount = simulatedGatewayCount / 2
+	fleet.runFor(time.Second)
+	fleet.waitingWorkerCount = 0
+	fleet.overloadedGatewayCount = 0
+	const initialRate = minInitialFraction * simulatedCustomerLoad
+	if load, _ := fleet.runFor(500 * time.Millisecond); load < 0.8*initialRate {
+		t.Errorf("the first load is %.0f, expected about the initial rate of %.0f", load, initialRate)
+	}
+}
