@@ -213,3 +213,22 @@ are the pacing of their links, and the single call that an unmeasured target get
 | Customers' p99 in the worst 10 s, ms | 127, 69, 69 | 68, 67, 66 |
 
 The medians differ by 3%, but the quietest pair by 18%. The delivery is still one goroutine, and the rate needs about 2 s to reach what the fleet can take.
+
+## The noise of a real fleet
+
+In [a run of the full fleet](fleet-time.md), 70% of the workers' samples waited for the rate, which moved between 13 and 118 cores. The first guess was that the controller follows noise.
+To test it, that run's 1.3 million latencies were replayed through 80 real meters and the controller, from eight offsets. Each was scaled by 1 + 0.35 (load / 55)², which fits the run.
+
+| Rate | Mean time for the run's work, s | Mean p99 of the worst 10 s, ms |
+|---|---|---|
+| The controller | 21.4 | 413 |
+| Constant at 70 cores | 21.2 | 414 |
+| Constant at 55 | 26.8 | 363 |
+| Constant at 40 | 36.2 | 341 |
+
+So the controller is as good as a constant rate, and no rate would have met 300 ms on those hosts. Only cheaper work moves both figures. The model is faster than the run, because its workers always use their shares.
+
+| Attempt | Result |
+|---|---|
+| **Keep the initial rate until workers use it** | The detection slowed the coordinators before the first call, and a decrease starts from the used rate, which was 0. The run began at the minimum of 13 cores instead of 46, and needed 4 s to recover. In the model the first load is 49 instead of 15, and the time changes by under a second either way |
+| No early measurement while the rate is above its initial value | 1.4 s faster in the model. But with 400 requests a second, of which 1% become slow at the start, the first minute used 0.13 of the capacity. Reverted |

@@ -67,3 +67,15 @@ Every process shared 5 cores of a loaded machine. The first three runs of each a
 With the rule on the follower's last read, three further runs had a p99 of 15, 18 and 34 ms for listings, and of 19, 20 and 108 ms for GETs. Their p99.9 was at most 150 ms.
 
 Without the fault, listings had a p99 of 13 to 31 ms in both builds.
+
+## A leader that is slow, not frozen
+
+In [the full fleet](fleet-time.md), the host of one coordinator withheld its cores for 0.7 s. It still answered now and then, so no read moved, and 1,225 requests took over 300 ms.
+That alone was three quarters of the slowest 1% of those 10 s.
+
+A lookup of one object is now also sent to a follower, once it has waited for 50 ms, two round trips, and four times that follower's last read. The first answer counts. Only an object or its absence is
+an answer: a follower's refusal may come from its own control replica or limits. At most one read in 20 is hedged, after a burst of 64, and none after an overload's refusal. Listings are not hedged,
+because they are costly. Moving the read instead was rejected: the leader may be about to answer, and the follower may need it.
+
+One of five coordinators ran for 1 ms in every 30 to 90, during 0.7 s of every 2.7. In three alternating runs on a loaded machine, the p99 of 200 reads a second was 84, 125 and 78 ms before, and 54, 65 and 55 after.
+That of the writes stayed at 190 to 280 ms.

@@ -67,7 +67,7 @@ func (router *Router) selectLeaderRoute(group ids.GroupID) (*route, error) {
 }
 
 // CallMethod is Call for one unary method, such as gcpb.GarbageAdminClient.GetStatus,
-// of the stub that newStub creates. It uses CallRead for the requests that a follower can answer.
+// of the stub that newStub creates. It hedges the requests that a follower can answer.
 func CallMethod[Stub, Request, Response any](ctx context.Context, router *Router, group ids.GroupID,
 	newStub func(grpc.ClientConnInterface) Stub,
 	method func(Stub, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
@@ -76,7 +76,7 @@ func CallMethod[Stub, Request, Response any](ctx context.Context, router *Router
 		return method(newStub(connection), ctx, request)
 	}
 	if IsFollowerRead(request) {
-		return CallRead(ctx, router, group, call)
+		return callHedgedRead(ctx, router, group, call)
 	}
 	return Call(ctx, router, group, call)
 }

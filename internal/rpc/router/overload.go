@@ -36,7 +36,7 @@ func MarkContinuation(ctx context.Context) context.Context {
 	return context.WithValue(ctx, continuationKey{}, true)
 }
 
-// retryBudget limits the retries of ErrOverloaded. The zero value is a full budget.
+// retryBudget limits the retries of ErrOverloaded, or the hedged reads. The zero value is a full budget.
 type retryBudget struct {
 	// deficit is the number of successes that would fill the budget. Concurrent calls may
 	// pass its bounds by one step each.
@@ -49,13 +49,21 @@ func (budget *retryBudget) recordSuccess() {
 	}
 }
 
+func (budget *retryBudget) isFull() bool { return budget.deficit.Load() <= 0 }
+
+// takeRetry reports whether the budget had a retry left.
+func (budget *retryBudget) takeRetry() bool {
+	if budget.deficit.Load() > (maxOverloadRetries-1)*successesPerRetry {
+		return false
+	}
+	budget.deficit.Add(successesPerRetry)
+	return true
+}
+
 // waitForRetry returns nil if the call that received refusal may be repeated now.
 func (budget *retryBudget) waitForRetry(ctx context.Context, refusal error) error {
-	if ctx.Value(continuationKey{}) == nil {
-		if budget.deficit.Load() > (maxOverloadRetries-1)*successesPerRetry {
-			return fmt.Errorf("%w: %w", rpcerror.ErrResourceExhausted, refusal)
-		}
-		budget.deficit.Add(successesPerRetry)
+	if ctx.Value(continuationKey{}) == nil && !budget.takeRetry() {
+		return fmt.Errorf("%w: %w", rpcerror.ErrResourceExhausted, refusal)
 	}
 	if err := poll.SleepFor(ctx, overloadRetryDelay/2+rand.N(overloadRetryDelay)); err != nil {
 		return fmt.Errorf("%w: %w; last attempt: %w", rpcerror.ErrUnavailable, err, refusal)

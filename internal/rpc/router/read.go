@@ -182,10 +182,15 @@ func (target *endpoint) checkStopped() (stoppedSince time.Time, hasStopped bool)
 // mayReplaceReader requires the router's mutex. A follower must have been much faster than the leader of group, so
 // that neither a slow link of the caller nor an overload of all coordinators moves a read.
 func (target *endpoint) mayReplaceReader(group ids.GroupID, leaderStoppedSince time.Time) bool {
+	return target.canServeFollowerRead(group) && target.answers.hasAnswerSince(leaderStoppedSince) &&
+		time.Since(leaderStoppedSince) >= 2*max(target.pollLatency, target.answers.getReadLatency())
+}
+
+// canServeFollowerRead requires the router's mutex.
+func (target *endpoint) canServeFollowerRead(group ids.GroupID) bool {
 	if int(group) >= len(target.groups) || !target.groups[group].GetAcceptsFollowerReads() {
 		return false
 	}
 	_, hasStopped := target.checkStopped()
-	return !hasStopped && target.answers.hasAnswerSince(leaderStoppedSince) &&
-		time.Since(leaderStoppedSince) >= 2*max(target.pollLatency, target.answers.getReadLatency())
+	return !hasStopped
 }

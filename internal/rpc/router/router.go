@@ -71,6 +71,7 @@ type Router struct {
 	goroutines      sync.WaitGroup
 	refreshRequests chan struct{}
 	overloadRetries retryBudget
+	hedges          retryBudget
 	incarnations    incarnation.Tracker
 
 	// mutex guards the fields below and the mutable fields of each endpoint.
