@@ -31,5 +31,6 @@ An urgent batch of its own took 0.1 to 1 s in the same worker. The takeover afte
 | **Let the segment wait for a second lease, and do not tell the holder** | Any worker's urgent loop takes it. It applies to repairs under 256 KiB, and to one in 8 leased segments, at most 64 in a row for a shard |
 | Treat a predicted segment as urgent everywhere | Rejected. A wrong prediction would start repairs within the grace, and raise the bandwidth limit |
 | **Give it the lowest rank that is not urgent, and a group of its own in the worker** | A wrong prediction only reorders due work, and exempts at most 256 small repairs of a batch from the background rate |
+| **Also answer requests for urgent work with that rank** | A full worker asks for nothing else for seconds, so a quarter of the segments still became urgent without it. An outage gets 2,048 such repairs at most |
 
 The prediction is the one by which workers already [avoid a failing region](repair-tail.md#the-start). It does not see the loss of an owner or of scattered nodes, which the second lease covers.

@@ -12,8 +12,6 @@ import (
 // fleetState is the Assessor of one fleet view, and its differences from the earlier ones. It is immutable.
 type fleetState struct {
 	assessor *ranking.Assessor
-	// failingRegions are those of assessor.
-	failingRegions []fleet.RegionID
 	// revision starts at 1, and increases with each change that can affect the rank of a segment.
 	// policyRevision is that of the last change that can affect every segment.
 	revision, policyRevision uint32
@@ -74,12 +72,12 @@ func (builder *fleetStateBuilder) buildState(view fleet.View, previous *fleetSta
 	assessor.AreNodesReturning = builder.returns.ObserveView(view, time.Now())
 	assessor.KeepsHealthySlots = builder.getFeatureVersion() < feature.Version4
 	// The failing regions only reorder the queue, which justifies no revision and so no scan.
-	state.failingRegions = builder.outages.ListFailingRegions(time.Now())
-	state.assessor = assessor.WithFailingRegions(state.failingRegions)
+	failingRegions := builder.outages.ListFailingRegions(time.Now())
+	state.assessor = assessor.WithFailingRegions(failingRegions)
 	if previous == nil || !hasSamePolicy(previous.assessor, &assessor) {
 		state.revision++
 		state.policyRevision = state.revision
-	} else if view.Nodes == previousNodes && slices.Equal(state.failingRegions, previous.failingRegions) {
+	} else if view.Nodes == previousNodes && slices.Equal(failingRegions, previous.assessor.GetFailingRegions()) {
 		return previous
 	}
 	if previous == nil || state.revision != previous.revision {

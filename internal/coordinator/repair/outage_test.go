@@ -50,6 +50,12 @@ func TestSegmentThatAnOutageIsAboutToMakeUrgentIsLeasedFirst(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		cluster.publishView(rows, nil)
+		request := &repairpb.PlanBatchRequest{IsUrgentOnly: true, MaxSegments: 100, MaxBytes: 1 << 30}
+		plan, err := cluster.PlanBatch(t.Context(), request)
+		testcheck.RequireNoError(t, err)
+		if len(plan.Assignments) != 1 || plan.Assignments[0].MaxSegments != 1 {
+			t.Errorf("a request for urgent work has the assignments %v, expected 1 segment", plan.Assignments)
+		}
 		if leasedCount := cluster.leaseSegments(urgentThreshold); leasedCount != 1 {
 			t.Errorf("%d segments have the lowest rank that is not urgent, expected 1", leasedCount)
 		}

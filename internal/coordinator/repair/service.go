@@ -82,9 +82,10 @@ type Service struct {
 
 // NewService returns a Service that serves while Run is active.
 func NewService(config Config) *Service {
+	hasFailingRegion := func() bool { return len(config.Checker.GetAssessor().GetFailingRegions()) > 0 }
 	return &Service{
 		config:    config,
-		scheduler: schedule.NewService(config.Groups, config.Fleet),
+		scheduler: schedule.NewService(config.Groups, config.Fleet, hasFailingRegion),
 		terms:     make([]atomic.Pointer[shardTerm], config.Groups.GetShardCount()),
 
 		commitWindow: newCommitWindow(),

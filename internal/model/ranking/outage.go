@@ -20,6 +20,9 @@ const (
 	// No region counts as failing if those that are have over one in maxFailingDivisor of all nodes. The others could
 	// not replace them.
 	maxFailingDivisor = 3
+	// MaxPredictedRepairs of one batch, each with Assessment.IsUrgencyPredicted, may run like urgent ones. They need about
+	// as many calls as a whole batch of a wide fleet.
+	MaxPredictedRepairs = 256
 )
 
 // RegionOutages predicts the nodes that are about to be marked offline. That takes seconds for a whole region, in which
@@ -95,8 +98,11 @@ func (assessor *Assessor) WithFailingRegions(regions []fleet.RegionID) *Assessor
 	return &predicting
 }
 
-// predictUrgency gives a repair the lowest rank of PriorityNormal if the rest of the failing regions would make it
-// urgent. A wrong prediction therefore starts no work, and delays none that is urgent.
+// GetFailingRegions returns the argument of WithFailingRegions.
+func (assessor *Assessor) GetFailingRegions() []fleet.RegionID { return assessor.failingRegions }
+
+// predictUrgency reserves the lowest rank of PriorityNormal for the repairs that the rest of the failing regions would
+// make urgent. A wrong prediction therefore starts no work, and delays none that is urgent.
 func (assessor *Assessor) predictUrgency(assessment *Assessment, aliases []ids.NodeAlias) {
 	if len(assessor.failingRegions) == 0 || assessment.Priority != PriorityNormal || assessment.Action != ActionRepair {
 		return
@@ -105,10 +111,12 @@ func (assessor *Assessor) predictUrgency(assessment *Assessment, aliases []ids.N
 	for _, region := range assessor.failingRegions {
 		remainingHealth -= min(assessor.classes.countHealthyHolders(aliases, region), assessor.goals.HealthCaps.Region)
 	}
-	if remainingHealth < assessor.UrgentThreshold {
-		assessment.IsUrgencyPredicted = true
-		assessment.Rank = min(assessment.Rank, Rank(assessor.UrgentThreshold))
+	assessment.IsUrgencyPredicted = remainingHealth < assessor.UrgentThreshold
+	rank := Rank(assessor.UrgentThreshold)
+	if !assessment.IsUrgencyPredicted {
+		rank = max(assessment.Rank, rank+1)
 	}
+	assessment.Rank = min(rank, Rank(assessor.Threshold-1))
 }
 
 func (classes *nodeClasses) countHealthyHolders(aliases []ids.NodeAlias, region fleet.RegionID) (holderCount int) {

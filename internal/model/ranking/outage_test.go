@@ -55,6 +55,7 @@ func TestFailingRegionOrdersOnlyTheRepairsThatItWouldMakeUrgent(t *testing.T) {
 	}{
 		{10, 40, PriorityNormal, 41, true},
 		{9, 41, PriorityNormal, 50, false},
+		{0, 41, PriorityNormal, 42, false},
 		{10, 30, PriorityUrgent, 40, false},
 		{14, 39, PriorityBackground, 53, false},
 	} {

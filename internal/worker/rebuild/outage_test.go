@@ -49,7 +49,8 @@ func TestOnlyFewAndCheapPredictedJobsArePromoted(t *testing.T) {
 		}
 		return jobs
 	}
-	for predictedCount, expectedCount := range map[int]int{maxPredictedJobs: maxPredictedJobs, maxPredictedJobs + 1: 0} {
+	const maxCount = ranking.MaxPredictedRepairs
+	for predictedCount, expectedCount := range map[int]int{maxCount: maxCount, maxCount + 1: 0} {
 		jobs := slices.Concat(newJobs(predictedCount, 1024, true), newJobs(10, 1024, false), newJobs(10, 1<<20, true))
 		promotePredictedJobs(jobs)
 		for index, job := range jobs {

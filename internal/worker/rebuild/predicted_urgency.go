@@ -1,15 +1,10 @@
 package rebuild
 
-import (
-	"github.com/nimbara/nimbara/internal/model/ranking"
-)
-
-// maxPredictedJobs need about as many calls as a whole batch of a wide fleet.
-const maxPredictedJobs = 256
+import "github.com/nimbara/nimbara/internal/model/ranking"
 
 // promotePredictedJobs treats the cheap repairs of a batch as urgent if an outage in progress is about to make them so.
-// They then end before its last node is marked offline. It promotes none if they exceed maxPredictedJobs, which bounds
-// the calls that a wrong prediction exempts from the background rate.
+// They then end before its last node is marked offline. It promotes none if they exceed ranking.MaxPredictedRepairs, which
+// bounds the calls that a wrong prediction exempts from the background rate.
 func promotePredictedJobs(jobs []*job) {
 	var predictedJobs []*job
 	for _, job := range jobs {
@@ -17,7 +12,7 @@ func promotePredictedJobs(jobs []*job) {
 			predictedJobs = append(predictedJobs, job)
 		}
 	}
-	if len(predictedJobs) > maxPredictedJobs {
+	if len(predictedJobs) > ranking.MaxPredictedRepairs {
 		return
 	}
 	for _, job := range predictedJobs {

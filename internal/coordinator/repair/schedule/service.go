@@ -40,6 +40,8 @@ type Service struct {
 	repairpb.UnimplementedRepairLoadServiceServer
 	groups replication.Groups
 	fleet  fleet.Source
+	// hasFailingRegion reports whether the shards predict urgency. See ranking.Assessor.WithFailingRegions.
+	hasFailingRegion func() bool
 	// term is nil unless this coordinator leads the control group.
 	term atomic.Pointer[term]
 }
@@ -59,6 +61,7 @@ type term struct {
 	planner      *Planner
 	background   backgroundPacer
 	smallBatches smallBatchPacer
+	predicted    predictedRepairPlanner
 	balancer     *backlogBalancer
 	emergency    emergencyTracker
 	// reported is closed and replaced by each ReportQueue.
@@ -66,8 +69,8 @@ type term struct {
 }
 
 // NewService returns a Service that serves while Run is active and leads.
-func NewService(groups replication.Groups, source fleet.Source) *Service {
-	return &Service{groups: groups, fleet: source}
+func NewService(groups replication.Groups, source fleet.Source, hasFailingRegion func() bool) *Service {
+	return &Service{groups: groups, fleet: source, hasFailingRegion: hasFailingRegion}
 }
 
 // Register adds the service to registrar.
@@ -183,6 +186,7 @@ func (service *Service) PlanBatch(
 		var assignments []Assignment
 		var delay time.Duration
 		hasCustomers := term.hasCustomers()
+		hasFailingRegion := service.hasFailingRegion()
 		term.mutex.Lock()
 		response.IsEmergency = term.emergency.updateEmergency(view.Settings, time.Now())
 		restoreShards := term.planner.HideShards(request.SkippedShards)
@@ -195,6 +199,9 @@ func (service *Service) PlanBatch(
 			bounds = term.emergency.restrictBounds(bounds, time.Now())
 			assignments, delay = term.planBatch(ranking.WorkerID(request.WorkerId), limit, bounds, hasCustomers, time.Now())
 			term.emergency.recordBatch(assignments, view.Settings, time.Now())
+			if len(assignments) == 0 && request.IsUrgentOnly {
+				assignments = term.predicted.planBatch(term.planner, limit, NewRankBounds(view.Settings), hasFailingRegion, time.Now())
+			}
 		}
 		restoreShards()
 		reported := term.reported
