@@ -42,7 +42,7 @@ type resultFile string
 const (
 	fileFaultyNodeID resultFile = "faulty-node-id"
 	filePreload      resultFile = "preload.json"
-	// fileReady is empty. The host has started its traffic, or damaged its cheater.
+	// fileReady is empty. The host has begun its first write of the traffic.
 	fileReady      resultFile = "ready"
 	fileSamples    resultFile = "traffic.samples"
 	fileCheck      resultFile = "check.json"

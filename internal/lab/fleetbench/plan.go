@@ -21,10 +21,9 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
-const (
-	roleObserver devcluster.Role = "observer"
-	planFileName                 = "plan.toml"
-)
+const roleObserver devcluster.Role = "observer"
+
+const planFileName = "plan.toml"
 
 // plan describes one run. A host is given as ADDRESS:PORT. It uses that port and the next, or one port for each node.
 type plan struct {

@@ -125,12 +125,14 @@ func (run *observerRun) runSteps(ctx context.Context) error {
 	if err := run.measureLoss(ctx, verification); err != nil {
 		return err
 	}
-	profileEnd := run.record.Observation.DetectedAt.Add(time.Duration(run.plan.ProfileSeconds) * time.Second)
-	if err := poll.SleepFor(ctx, max(time.Until(run.record.LostAt.Add(storm.Window)), time.Until(profileEnd), 0)+trafficMargin); err != nil {
+	run.publishEvent(eventDetected, "")
+	services := run.plan.listHosts(devcluster.RoleCoordinator, devcluster.RoleWorker, devcluster.RoleGateway)
+	err := errors.Join(poll.SleepFor(ctx, max(time.Until(run.record.LostAt.Add(storm.Window)), 0)+trafficMargin),
+		run.waitForFiles(ctx, services, fileCPUProfile))
+	if err != nil {
 		return err
 	}
 	run.announceEvent(eventRepaired, "")
-	var err error
 	if run.record.Verification, err = verification.verifyCluster(ctx, run.session); err != nil {
 		return err
 	}
