@@ -100,9 +100,9 @@ type clockSample struct {
 	sentAt, receivedAt time.Time
 }
 
-func sampleClock(ctx context.Context, client pb.CutPeerClient) (sample clockSample, err error) {
+func sampleClock(ctx context.Context, client pb.CutPeerClient, request *pb.PrepareCutRequest) (sample clockSample, err error) {
 	sample.sentAt = time.Now()
-	sample.reading, err = client.PrepareCut(ctx, &pb.PrepareCutRequest{})
+	sample.reading, err = client.PrepareCut(ctx, request)
 	sample.receivedAt = time.Now()
 	return sample, err
 }
@@ -130,7 +130,7 @@ func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for index := range clockSampleCount {
-		sample, err := sampleClock(ctx, call.client)
+		sample, err := sampleClock(ctx, call.client, &pb.PrepareCutRequest{PrecedesMark: true})
 		if status.Code(err) == codes.Unimplemented {
 			return errors.New("its release has no continuous backup: upgrade it")
 		} else if err != nil {
@@ -170,7 +170,7 @@ func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction 
 		return err
 	}
 	// A clock that stood still, as in a suspended machine, has moved the window.
-	later, err := sampleClock(ctx, call.client)
+	later, err := sampleClock(ctx, call.client, &pb.PrepareCutRequest{})
 	if err != nil {
 		return err
 	}

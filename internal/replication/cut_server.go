@@ -23,6 +23,9 @@ const (
 	maxProposalDelay = 250 * time.Millisecond
 	// maxConfirmationDelay replaces it for MarkCutRequest.DelaysUntilConfirmed. Only overloaded coordinators need that long.
 	maxConfirmationDelay = 2 * time.Second
+	// preparationBalanceDelay lasts from PrepareCut until MarkCut arrives, so that a transfer in progress ends before the
+	// window. It is half of the backup's interval, because a cut that waits for a frozen coordinator must not stop the balance.
+	preparationBalanceDelay = time.Second
 	// maxCutLeadTime bounds the time for which a call of MarkCut waits for the end of its window.
 	maxCutLeadTime   = time.Minute
 	markPollInterval = 5 * time.Millisecond
@@ -103,9 +106,12 @@ func (server adminServer) TakeCut(ctx context.Context, request *pb.TakeCutReques
 	return host.cutter.collectMarks(ctx, clients, timeout, host.convertToMajorityTime), nil
 }
 
-func (server adminServer) PrepareCut(context.Context, *pb.PrepareCutRequest) (*pb.ClockReading, error) {
+func (server adminServer) PrepareCut(_ context.Context, request *pb.PrepareCutRequest) (*pb.ClockReading, error) {
 	host := server.host
 	host.changes.renewSubscription()
+	if request.GetPrecedesMark() {
+		host.delayBalance(preparationBalanceDelay)
+	}
 	return &pb.ClockReading{ClockId: host.startTime.UnixNano(), ElapsedNanos: int64(time.Since(host.startTime))}, nil
 }
 
@@ -124,6 +130,8 @@ func (server adminServer) MarkCut(ctx context.Context, request *pb.MarkCutReques
 		window.delayEnd = window.start + maxConfirmationDelay
 	}
 	defer host.endProposalDelay(window)
+	host.delayBalance(window.end + time.Duration(request.TimeoutNanos) - time.Since(host.startTime))
+	defer host.delayBalance(0)
 	if err := host.observeCutWindow(ctx, window); err != nil {
 		return nil, err
 	}
@@ -170,6 +178,11 @@ func (h *Host) observeCutWindow(ctx context.Context, window *cutWindow) error {
 		return fmt.Errorf("the coordinator is stopping: %w", rpcerror.ErrUnavailable)
 	}
 	return nil
+}
+
+// delayBalance keeps the leaders of a cut, because a group that changes its leader has no mark.
+func (h *Host) delayBalance(delay time.Duration) {
+	h.updateNode(func(node *consensus.Node) { node.DelayBalance(delay) })
 }
 
 func (h *Host) endProposalDelay(window *cutWindow) {

@@ -118,6 +118,44 @@ func TestDistantBackupGetsCutsDuringWrites(t *testing.T) {
 	requireConsistentCuts(cluster, time.Second)
 }
 
+// A group that changes its leader during a cut has no mark.
+func TestNoLeadershipMovesForBalanceDuringACut(t *testing.T) {
+	t.Parallel()
+	// Without a cut, a member receives its first group 3 s after its start.
+	const observationTime = 5 * time.Second
+	cluster := startCluster(t, 3, cutGroupCount-1, 3)
+	restarted := cluster.members[0]
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	// A loaded machine can also cause an election, so one attempt without a moved leadership suffices.
+	for attemptCount := 1; ; attemptCount++ {
+		ctx, endCut := context.WithCancel(t.Context())
+		cluster.stop(restarted)
+		cluster.putAll("key", "value")
+		for _, member := range cluster.listRunning() {
+			client := pb.NewCoordinatorAdminClient(cluster.connect(member))
+			clock, err := client.PrepareCut(ctx, &pb.PrepareCutRequest{})
+			testcheck.RequireNoError(t, err)
+			instant := clock.ElapsedNanos + int64(time.Minute)
+			calls.Go(func() {
+				_, _ = client.MarkCut(ctx, &pb.MarkCutRequest{ClockId: clock.ClockId, StartNanos: instant, EndNanos: instant}) // endCut cancels it.
+			})
+		}
+		cluster.start(restarted)
+		cluster.waitUntilRecovered()
+		time.Sleep(observationTime)
+		ledCount := countLedGroups(restarted)
+		endCut()
+		if ledCount == 0 {
+			break
+		}
+		if attemptCount == 4 {
+			t.Fatalf("the restarted member leads %d groups during a cut, expected 0", ledCount)
+		}
+	}
+	cluster.waitUntil("the balance resumes", func() bool { return countLedGroups(restarted) > 0 })
+}
+
 // requireConsistentCuts gives each coordinator the round trip delay, which it divides differently between the directions.
 func requireConsistentCuts(cluster *testCluster, delay time.Duration) {
 	t := cluster.t

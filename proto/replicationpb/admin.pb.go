@@ -987,7 +987,9 @@ func (*SnapshotStep_DumpGroup) isSnapshotStep_Step() {}
 func (*SnapshotStep_Hold_) isSnapshotStep_Step() {}
 
 type PrepareCutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// MarkCut follows, so the coordinator starts no transfer for balance.
+	PrecedesMark  bool `protobuf:"varint,1,opt,name=precedes_mark,json=precedesMark,proto3" json:"precedes_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1022,13 @@ func (x *PrepareCutRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PrepareCutRequest.ProtoReflect.Descriptor instead.
 func (*PrepareCutRequest) Descriptor() ([]byte, []int) {
 	return file_replicationpb_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PrepareCutRequest) GetPrecedesMark() bool {
+	if x != nil {
+		return x.PrecedesMark
+	}
+	return false
 }
 
 type ClockReading struct {
@@ -2086,8 +2095,9 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x06Resume\x1aJ\n" +
 	"\x04Hold\x12B\n" +
 	"\tpositions\x18\x01 \x03(\v2$.nimbara.replication.v1.ViewPositionR\tpositionsB\x06\n" +
-	"\x04step\"\x13\n" +
-	"\x11PrepareCutRequest\"N\n" +
+	"\x04step\"8\n" +
+	"\x11PrepareCutRequest\x12#\n" +
+	"\rprecedes_mark\x18\x01 \x01(\bR\fprecedesMark\"N\n" +
 	"\fClockReading\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x03R\aclockId\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xe5\x01\n" +

@@ -50,10 +50,16 @@ func (n *Node) balanceLeaders() {
 		}
 		isTransferring = isTransferring || g.isTransferring()
 	}
-	if isTransferring || n.tickCount%balanceTicks != 0 {
+	if isTransferring || n.tickCount%balanceTicks != 0 || n.tickCount < n.balanceResumeTick {
 		return
 	}
 	n.transferLoad()
+}
+
+// DelayBalance postpones the transfers for balance by delay, which replaces any earlier one. A node that must give up
+// its leaderships still does.
+func (n *Node) DelayBalance(delay time.Duration) {
+	n.balanceResumeTick = n.tickCount + int64(delay/TickInterval)
 }
 
 // handOver transfers the leadership if a voter ranks lower than rank, and adds the group's load to peerLoads.

@@ -93,6 +93,8 @@ type Node struct {
 	isMajorityClockAgreed         bool
 	// acceptsLoadTick ends the pause of loadPauseTicks.
 	acceptsLoadTick int64
+	// balanceResumeTick is set by DelayBalance.
+	balanceResumeTick int64
 	// rateBudgetFullTick is the tick from which the node may again make rateTransferBurst transfers.
 	rateBudgetFullTick int64
 	// nextSnapshotTick ends the pause of snapshotAdmissionTicks.
