@@ -7,4 +7,5 @@
 **Fix.** A batch has the age of each heartbeat, and its own time on the leader's clock, from the leader's last reply. A leader of another term returns its
 time instead of recording the batch. A heartbeat from before the term is no report, so the state stays unknown.
 
-**Tests.** `TestForwardedHeartbeatsCountFromWhenTheyWereSent` and `TestHeartbeatFromBeforeTheTermIsNoReport` fail without the fix.
+**Tests.** `TestForwardedHeartbeatsCountFromWhenTheyWereSent` and `TestHeartbeatFromBeforeTheTermIsNoReport` fail without the fix. So does
+`TestBrowserShowsNoSafeFleetAfterNodesFailDuringALossOfQuorum`, which reads the page of a cluster with production's timeout in Chromium.

@@ -7,7 +7,7 @@ predicted a call's duration from earlier ones, which no sudden fault follows.
 
 **Fix.** They are removed. The only raw file call is the read with `RWF_NOWAIT`, which cannot block. `status` waits at most 15 s for its write probe.
 
-**Test.** None in the repository: the code and its option are gone. The script that showed the bug passes.
+**Test.** `TestNodeServesReadsWhileItsFileSystemBlocksWrites` freezes the file system of a node's process. With the raw calls restored, that node stays offline.
 
 **Cost.** Three alternating runs of `node-machine --duration 5s --clients 30`, on ext4 at a load average near 100. The get is the same code in both rows.
 

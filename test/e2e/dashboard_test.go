@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/browsertest"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/operator/admin"
+	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
@@ -106,6 +108,45 @@ func TestDashboardNamesFaultsAndLossOfQuorum(t *testing.T) {
 
 	testcheck.RequireNoError(t, cluster.Start("coordinator-0", "coordinator-1"))
 	dashboard.waitForPage("", ">8.0 MB<", "42 nodes")
+}
+
+// The surviving coordinator queues the last heartbeats of nodes that fail before the next leader is elected.
+func TestBrowserShowsNoSafeFleetAfterNodesFailDuringALossOfQuorum(t *testing.T) {
+	if os.Getenv(browsertest.Variable) == "" {
+		t.Skip(browsertest.Variable + " is not set")
+	}
+	t.Parallel()
+	// The survivor accepts heartbeats for one heartbeat interval of 6 s, and tries to forward them for another.
+	const nodeFailureDelay, restartDelay = 6 * time.Second, time.Second
+	cluster := startOperatedCluster(t, 70, 70, map[string]string{"node.offline_timeout": "30s"})
+	dashboard := startDashboard(t, cluster.Cluster)
+	dashboard.waitForPage("", ">Safe<")
+	leaderName := cluster.getControlLeader()
+	followerNames, err := cluster.ListNames(func(process devcluster.Process) bool {
+		return process.Role == devcluster.RoleCoordinator && process.Name != leaderName
+	})
+	testcheck.RequireNoError(t, errors.Join(err, cluster.Kill(leaderName, followerNames[0])))
+	time.Sleep(nodeFailureDelay)
+	cluster.killRegions("region-0", "region-1", "region-2", "region-3", "region-4")
+	time.Sleep(restartDelay)
+	dashboard.waitForPage("", "Segment health is unknown")
+	testcheck.RequireNoError(t, cluster.Start(leaderName, followerNames[0]))
+
+	dashboard.waitForPage("", "Time to safe")
+	address := strings.Replace(dashboard.rootURL, "://", "://operator:"+dashboardPassword+"@", 1)
+	// The first poll of the dashboard may precede the queued heartbeats, so the browser loads the page after two more.
+	time.Sleep(4 * time.Second)
+	var match []string
+	devtest.WaitUntil(t, func(context.Context) error {
+		match = timeToSafePattern.FindStringSubmatch(browsertest.LoadPage(t, address+"?paused", "--dump-dom"))
+		if match == nil {
+			return errors.New("the page has no time to safe")
+		}
+		return nil
+	})
+	if match[1] == "Safe" {
+		t.Fatal("the time to safe is Safe while every object is unreadable, expected an unknown one")
+	}
 }
 
 func TestDashboardEstimatesTimeToSafeWithFewTargets(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -20,24 +19,6 @@ const (
 	storedBytes      = 60_000_000
 	largestPieceSize = 2_320_000
 )
-
-// mountFileSystem returns the mount point of a new file system, or skips the test.
-func mountFileSystem(t *testing.T, fileSystemType string) string {
-	imagePath := filepath.Join(t.TempDir(), "image")
-	testcheck.RequireNoError(t, os.WriteFile(imagePath, nil, 0o600))
-	testcheck.RequireNoError(t, os.Truncate(imagePath, imageSize))
-	mountPoint := t.TempDir()
-	for _, command := range []*exec.Cmd{
-		exec.Command("mkfs."+fileSystemType, "-q", imagePath),
-		exec.Command("mount", "-o", "loop", imagePath, mountPoint),
-	} {
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Skipf("%s: %v\n%s", command, err, output)
-		}
-	}
-	t.Cleanup(func() { testcheck.RequireNoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
-	return mountPoint
-}
 
 // fillFileSystem writes until ENOSPC, and repeats that because a close and a sync release reserved blocks.
 func fillFileSystem(t *testing.T, mountPoint string) {
@@ -70,7 +51,7 @@ func TestCompactionFreesAFileSystemThatAnotherProgramHasFilled(t *testing.T) {
 	for _, fileSystemType := range []string{"ext4", "xfs", "btrfs"} {
 		for _, pieceSize := range []int{300_000, largestPieceSize} {
 			t.Run(fmt.Sprint(fileSystemType, "/", pieceSize), func(t *testing.T) {
-				checkFullFileSystem(t, mountFileSystem(t, fileSystemType), pieceSize)
+				checkFullFileSystem(t, testcheck.MountFileSystem(t, t.TempDir(), fileSystemType, imageSize), pieceSize)
 			})
 		}
 	}
