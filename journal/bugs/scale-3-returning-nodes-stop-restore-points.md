@@ -16,8 +16,13 @@
 | A slow cut continues while another coordinator is asked, and delays writes at once | 17 s | 0 |
 | Twice the time for the marks, and fewer concurrent dials of order probes | None | 0 |
 
-A cut still fails if a group changes its leader during it, which overloaded coordinators do several times a second.
+**Second cause.** A cut fails if a group changes its leader during it. An overloaded coordinator is demoted, and the balance then moves about one group a second, for 15 s. A cut took 2 to 5 s there,
+and five of six failed cuts in one run named a group that had just moved for balance. Coordinators now start no such transfer during a cut. With 64 shards, round trips of 300 ms and a restarted coordinator,
+the longest gap fell from 15 s to under 10 s, and the failed cuts from 6 to 0, in one run each.
 
-**Cost.** Such coordinators can delay writes for up to 2 s for a cut.
+**What remains.** A cut and its changes take about eight consecutive round trips. With all processes and a compiler on three cores, a coordinator's call to *itself* took up to 2.2 s, a round up to 8 s, and a write
+about 10 s. Writing the archive took under 30 ms. One demotion, whose transfers must not wait, then still gave gaps of 11 to 19 s. No acknowledged write of that run waited over 10 s for a point.
 
-**Test.** `TestOnlyHandshakesWithInputHoldOneOfFewPermits`.
+**Cost.** Such coordinators can delay writes for up to 2 s for a cut, and balance their groups more slowly.
+
+**Tests.** `TestOnlyHandshakesWithInputHoldOneOfFewPermits` and `TestNoLeadershipMovesForBalanceDuringACut`.
