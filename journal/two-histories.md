@@ -2,8 +2,8 @@
 
 ## Decision
 
-Customers' requests need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap even if
-the lost fleet grows by a seventh beyond the size that the nodes report. Only `--old-coordinators-stopped` replaces the second. [The manual](../docs/recovery.md#writes-need-the-fleet) has the numbers.
+Customers' requests need a lease from `fleet.GetLeaseQuorum` nodes, and `access unlock` needs `fleet.GetUnlockQuorum` nodes. The two overlap however
+the lost fleet changes, because the nodes report that. Only `--old-coordinators-stopped` replaces the second. [The manual](../docs/recovery.md#writes-need-the-fleet) has the numbers.
 
 ## Problem
 
@@ -98,13 +98,37 @@ changes without a lease once there are 35, so such a backup counts as one withou
 
 The lease uses `CLOCK_BOOTTIME`, so it ends while a machine is suspended. That is tested only with an injected clock.
 
-In what remains, no node can tell the two sides apart:
+## A fleet that the old side has replaced
 
-- **The backup has no node.** The restored cluster then receives the same messages whether or not the old one runs, and it must unlock if that is destroyed.
-  `TestOldCoordinatorAcknowledgesNoWriteAfterTheUnlockOfABackupWithoutNodes` is the expected failure. Requiring `--old-coordinators-stopped` there would
-  only rename the assumption. A false use of that flag or of `recount-fleet` is the same case.
-- **The old side replaces nodes under a valid lease,** keeps the fleet's size, and the replaced ones then follow the restore. For the old side that is
-  ordinary churn, and the followers report the size of the backup. Only a bound on the rate of churn would prevent it.
+Sizes hide a replacement. On separate processes the old side replaced its 42 nodes in three steps. The replaced ones followed the restore, the unlock succeeded, and the old side
+acknowledged a write. This journal had called that inherent, short of a bound on the rate of churn. But each change needs a lease quorum, which includes a later follower.
+
+Heartbeat replies now state the number of joins plus departures, and nodes save it. The leader changes the record only after a lease quorum of the previous one has reported that number.
+The unlock looks for a number up to which no mix of joins and departures gives a quorum, without the followers that report at most that number. The old side then has no later record either.
+A node that reports too much counts like one that does not follow, so no rule for outliers is needed. `TestNoLostHistoryHasALeaseAfterAnAcceptedUnlock` checks that against a model.
+
+| Option | Result, by reasoning |
+|---|---|
+| Announce the nodes of the last `gc.trash_retention` as the size | Needs no new field, but hides a shrinking fleet, whose quorum is lower |
+| Announce the last alias | A restore skips aliases, and departures do not change it |
+| Report the number, but change the record at once | Any number of nodes could join in the last 30 s of a lease |
+| Wait for the quorum only once a backup exists | Spares a new cluster the wait, but leaves overrides open |
+| **Always wait for the quorum** | Chosen |
+
+The cost is that a change counts after up to two heartbeat intervals and 1 s, instead of 0.2 s. If the earlier nodes lose their quorum in that time, the fleet needs a recount.
+`dev up` waits until seven eighths of its nodes count. A node syncs its session once for every 1.6% to 3% of the fleet that joins or leaves.
+
+## A backup with under 35 nodes
+
+Such a record changes without a lease, so its nodes prove nothing, and the restored cluster receives the same messages whether or not the old one runs. The unlock still succeeded, and now needs
+`--old-coordinators-stopped`. That was rejected earlier as a new name for the assumption. But the operator can know the fact and was not asked, and such a backup has no object with content.
+The record does not change under the access lock, so the unlock sees that of the backup. Binding a small fleet once it has a backup was rejected, because it brings back
+[points-2](bugs/points-2-stopped-first-node-refuses-all-customers.md) for everyone who starts the backup before the nodes.
+
+In what remains, no upgraded program can tell the two sides apart:
+
+- **A false `--old-coordinators-stopped` or `recount-fleet`.**
+- **Old coordinators or nodes of v0.4.0** state only the size. Waiting for such nodes would stop the fleet from changing, and refusing such a history would refuse every backup of v0.4.0.
 - **A hypervisor stops every clock of the guest.** The process cannot tell that from no pause, until its lease ends.
 
 ## Reads need the lease

@@ -31,7 +31,10 @@ Full, suspended and exiting nodes count, so a full fleet can delete. Repair and 
 **Fourth fix.** [Reads need the lease too](followup-4-isolated-old-quorum-answers-stale-reads.md), [joins and retirements count only under it](followup-3-retire-renews-lease-of-old-quorum.md),
 and it ends while a machine is suspended.
 
-**What remains.** [Cases that no node can report](../two-histories.md#the-fleet-of-the-lease), such as a backup that has no node.
+**Fifth fix.** The nodes [report joins and departures](../two-histories.md#a-fleet-that-the-old-side-has-replaced), and a backup with under 35 nodes needs the operator's statement.
+The tests are `TestUnlockCoversEveryFleetOfTheLostHistory`, `TestJoinCountsForTheLeaseOnlyAfterAQuorumHasSavedIt` and `TestRestoreOfABackupWithoutNodesIsNotUnlockedBesideTheOldCoordinator`.
+
+**What remains.** [Cases that no node can report](../two-histories.md#a-backup-with-under-35-nodes), such as a false statement.
 
 **Cost.** Deletes, empty objects and bucket changes fail while the coordinators are cut off from almost all nodes in both directions, and so
 do uploads. After a cold start, writes wait for the heartbeats. Without a control leader, shards accept writes for at most

@@ -4,7 +4,7 @@
 
 **Cause.** The first node alone was the recorded fleet, and the record changed only under its lease.
 
-**Fix.** The first fleet of 35 nodes is recorded without a lease. That assumes that nobody has restored a backup from before it beside the running cluster.
+**Fix.** The first fleet of 35 nodes is recorded without a lease. A restore of a backup from before it needs `--old-coordinators-stopped`.
 Such a backup has no object with content.
 
 **Test.** `TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes` fails without the fix.

@@ -27,7 +27,13 @@ knows no node. `TestDiskImageOfTheOnlyCoordinatorAcknowledgesNoWriteAfterAGrowth
 **Third fix.** An image from before a growth at feature version 3 or lower had the incarnation and the order key of the live cluster. The upgrade to version 5 now
 raises the incarnation, and upgraded nodes refuse that image's probes. `TestDiskImageFromBeforeAGrowthAtVersion3AcknowledgesNoWrite` fails without that.
 
-**What remains.** No new code runs on an image with its old program, so it answers stale reads, and writes if it knows no node.
+**What remains,** each with an expected failure:
+
+- **The image runs v0.4.0 or earlier,** whose reads need no lease. In a partition with a new client, neither process receives a message from an upgraded one, and neither program can be
+  changed afterwards. An upgraded client cannot refuse that release, because it has the same bundle and messages as one that is upgraded before its coordinators.
+  `TestDiskImageWithItsVersion4ProgramAnswersNoStaleRead` shows the stale listing.
+- **The image knows no node.** The two executions above then have no witness. Refusing customers until a node joins only moves the case: a new node would join the image as it joins
+  a new cluster. `TestDiskImageWithoutNodesAcknowledgesNoWriteAfterAGrowth` shows the lost write.
 
 **Test.** `TestDiskOfFormerSoleVoterElectsNoLeader` fails in 20 of 20 seeds on the previous code. `TestSoleVoterThatContinuedAloneIsReplaced`
 fails without the first rule, `TestDiskFromBeforeARaisedReplicaCountElectsNoLeader` without the second, and `TestTermOfADivergedSoleVoterHidesNoLeader` without the fourth.

@@ -274,8 +274,10 @@ type ListNodesResponse struct {
 	FleetRevision *uint64 `protobuf:"fixed64,5,opt,name=fleet_revision,json=fleetRevision,proto3,oneof" json:"fleet_revision,omitempty"`
 	// Whether the control leader refuses writes, because too few nodes have been in contact.
 	IsFleetLeaseExpired bool `protobuf:"varint,6,opt,name=is_fleet_lease_expired,json=isFleetLeaseExpired,proto3" json:"is_fleet_lease_expired,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest alias that counts for the fleet lease. It is absent from a coordinator of v0.4.0.
+	LastLeaseAlias *uint32 `protobuf:"varint,7,opt,name=last_lease_alias,json=lastLeaseAlias,proto3,oneof" json:"last_lease_alias,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -350,6 +352,13 @@ func (x *ListNodesResponse) GetIsFleetLeaseExpired() bool {
 	return false
 }
 
+func (x *ListNodesResponse) GetLastLeaseAlias() uint32 {
+	if x != nil && x.LastLeaseAlias != nil {
+		return *x.LastLeaseAlias
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *controlpb.NodeRecord  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -365,9 +374,10 @@ type NodeStatus struct {
 	// The part of used_bytes that is in the trash.
 	TrashBytes int64 `protobuf:"varint,30,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	// As in the node's last heartbeat.
-	KnownFleetSize uint32 `protobuf:"varint,31,opt,name=known_fleet_size,json=knownFleetSize,proto3" json:"known_fleet_size,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	KnownFleetSize        uint32 `protobuf:"varint,31,opt,name=known_fleet_size,json=knownFleetSize,proto3" json:"known_fleet_size,omitempty"`
+	KnownFleetChangeCount uint32 `protobuf:"varint,32,opt,name=known_fleet_change_count,json=knownFleetChangeCount,proto3" json:"known_fleet_change_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -459,6 +469,13 @@ func (x *NodeStatus) GetTrashBytes() int64 {
 func (x *NodeStatus) GetKnownFleetSize() uint32 {
 	if x != nil {
 		return x.KnownFleetSize
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetKnownFleetChangeCount() uint32 {
+	if x != nil {
+		return x.KnownFleetChangeCount
 	}
 	return 0
 }
@@ -918,15 +935,17 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x0eOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListNodesRequest\"\xb7\x02\n" +
+	"\x10ListNodesRequest\"\xfb\x02\n" +
 	"\x11ListNodesResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
 	"\fmass_silence\x18\x03 \x01(\bR\vmassSilence\x12!\n" +
 	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12*\n" +
 	"\x0efleet_revision\x18\x05 \x01(\x06H\x00R\rfleetRevision\x88\x01\x01\x123\n" +
-	"\x16is_fleet_lease_expired\x18\x06 \x01(\bR\x13isFleetLeaseExpiredB\x11\n" +
-	"\x0f_fleet_revision\"\xf2\x02\n" +
+	"\x16is_fleet_lease_expired\x18\x06 \x01(\bR\x13isFleetLeaseExpired\x12-\n" +
+	"\x10last_lease_alias\x18\a \x01(\rH\x01R\x0elastLeaseAlias\x88\x01\x01B\x11\n" +
+	"\x0f_fleet_revisionB\x13\n" +
+	"\x11_last_lease_alias\"\xab\x03\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x06record\x18\x01 \x01(\v2\x1e.nimbara.control.v1.NodeRecordR\x06record\x12*\n" +
@@ -940,7 +959,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x12duplicate_instance\x18\x06 \x01(\bR\x11duplicateInstance\x12\x1f\n" +
 	"\vtrash_bytes\x18\x1e \x01(\x03R\n" +
 	"trashBytes\x12(\n" +
-	"\x10known_fleet_size\x18\x1f \x01(\rR\x0eknownFleetSize\"\x15\n" +
+	"\x10known_fleet_size\x18\x1f \x01(\rR\x0eknownFleetSize\x127\n" +
+	"\x18known_fleet_change_count\x18  \x01(\rR\x15knownFleetChangeCount\"\x15\n" +
 	"\x13ListAccountsRequest\"O\n" +
 	"\x14ListAccountsResponse\x127\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1b.nimbara.control.v1.AccountR\baccounts\"'\n" +

@@ -1311,8 +1311,10 @@ type ForwardHeartbeatsRequest struct {
 	ConfirmationAges []int64 `protobuf:"varint,37,rep,packed,name=confirmation_ages,json=confirmationAges,proto3" json:"confirmation_ages,omitempty"`
 	// The same for the sending of each order of accepted_order_aliases.
 	AcceptedOrderAges []int64 `protobuf:"varint,38,rep,packed,name=accepted_order_ages,json=acceptedOrderAges,proto3" json:"accepted_order_ages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Empty below feature version 5.
+	KnownFleetChangeCounts []uint32 `protobuf:"varint,39,rep,packed,name=known_fleet_change_counts,json=knownFleetChangeCounts,proto3" json:"known_fleet_change_counts,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ForwardHeartbeatsRequest) Reset() {
@@ -1432,6 +1434,13 @@ func (x *ForwardHeartbeatsRequest) GetConfirmationAges() []int64 {
 func (x *ForwardHeartbeatsRequest) GetAcceptedOrderAges() []int64 {
 	if x != nil {
 		return x.AcceptedOrderAges
+	}
+	return nil
+}
+
+func (x *ForwardHeartbeatsRequest) GetKnownFleetChangeCounts() []uint32 {
+	if x != nil {
+		return x.KnownFleetChangeCounts
 	}
 	return nil
 }
@@ -1688,7 +1697,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\x16\n" +
 	"\x14WaitForIndexResponse\"=\n" +
 	"\x16ForwardCommandResponse\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xa3\x04\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\"\xde\x04\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\x12\x1d\n" +
 	"\n" +
@@ -1705,7 +1714,8 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\asent_at\x18# \x01(\v2\x1c.nimbara.control.v1.TermTimeR\x06sentAt\x12!\n" +
 	"\fcontact_ages\x18$ \x03(\x03R\vcontactAges\x12+\n" +
 	"\x11confirmation_ages\x18% \x03(\x03R\x10confirmationAges\x12.\n" +
-	"\x13accepted_order_ages\x18& \x03(\x03R\x11acceptedOrderAges\"9\n" +
+	"\x13accepted_order_ages\x18& \x03(\x03R\x11acceptedOrderAges\x129\n" +
+	"\x19known_fleet_change_counts\x18' \x03(\rR\x16knownFleetChangeCounts\"9\n" +
 	"\bTermTime\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"\x89\x04\n" +

@@ -196,8 +196,10 @@ type HeartbeatRequest struct {
 	Contact        string `protobuf:"bytes,60,opt,name=contact,proto3" json:"contact,omitempty"`
 	// The time since the node received the previous reply on this connection, or 0. It dates the request.
 	ConnectionIdleNanos int64 `protobuf:"varint,70,opt,name=connection_idle_nanos,json=connectionIdleNanos,proto3" json:"connection_idle_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The last HeartbeatResponse.fleet_change_count that was not 0, and at least 1. It is 0 from a node of v0.4.0.
+	KnownFleetChangeCount uint32 `protobuf:"varint,71,opt,name=known_fleet_change_count,json=knownFleetChangeCount,proto3" json:"known_fleet_change_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -324,6 +326,13 @@ func (x *HeartbeatRequest) GetContact() string {
 func (x *HeartbeatRequest) GetConnectionIdleNanos() int64 {
 	if x != nil {
 		return x.ConnectionIdleNanos
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetKnownFleetChangeCount() uint32 {
+	if x != nil {
+		return x.KnownFleetChangeCount
 	}
 	return 0
 }
@@ -470,8 +479,10 @@ type HeartbeatResponse struct {
 	FleetSize uint32 `protobuf:"varint,46,opt,name=fleet_size,json=fleetSize,proto3" json:"fleet_size,omitempty"`
 	// The DER certificates of the activated authorities that the node lacks, in order.
 	SuccessorAuthorities [][]byte `protobuf:"bytes,47,rep,name=successor_authorities,json=successorAuthorities,proto3" json:"successor_authorities,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The number of nodes that have ever joined plus those that have left, rounded up. It is 0 whenever fleet_size is.
+	FleetChangeCount uint32 `protobuf:"varint,48,opt,name=fleet_change_count,json=fleetChangeCount,proto3" json:"fleet_change_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -614,6 +625,13 @@ func (x *HeartbeatResponse) GetSuccessorAuthorities() [][]byte {
 		return x.SuccessorAuthorities
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetFleetChangeCount() uint32 {
+	if x != nil {
+		return x.FleetChangeCount
+	}
+	return 0
 }
 
 type RequestExitRequest struct {
@@ -1532,7 +1550,7 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\rrejoin_ticket\x18\x17 \x01(\fR\frejoinTicket\"<\n" +
 	"\fJoinResponse\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\x95\x04\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xce\x04\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -1552,13 +1570,14 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x0fauthority_count\x18\x18 \x01(\rR\x0eauthorityCount\x12%\n" +
 	"\x0epayout_address\x182 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18< \x01(\tR\acontact\x122\n" +
-	"\x15connection_idle_nanos\x18F \x01(\x03R\x13connectionIdleNanos\"O\n" +
+	"\x15connection_idle_nanos\x18F \x01(\x03R\x13connectionIdleNanos\x127\n" +
+	"\x18known_fleet_change_count\x18G \x01(\rR\x15knownFleetChangeCount\"O\n" +
 	"\fStoreCounter\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x03R\x05value\x12)\n" +
 	"\x10requests_advance\x18\x02 \x01(\bR\x0frequestsAdvance\"6\n" +
 	"\bOrderKey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xcd\x05\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xfb\x05\n" +
 	"\x11HeartbeatResponse\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\x128\n" +
 	"\x18heartbeat_interval_nanos\x18\x02 \x01(\x03R\x16heartbeatIntervalNanos\x122\n" +
@@ -1578,7 +1597,8 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x0fwall_unix_nanos\x18- \x01(\x03R\rwallUnixNanos\x12\x1d\n" +
 	"\n" +
 	"fleet_size\x18. \x01(\rR\tfleetSize\x123\n" +
-	"\x15successor_authorities\x18/ \x03(\fR\x14successorAuthorities\"\x14\n" +
+	"\x15successor_authorities\x18/ \x03(\fR\x14successorAuthorities\x12,\n" +
+	"\x12fleet_change_count\x180 \x01(\rR\x10fleetChangeCount\"\x14\n" +
 	"\x12RequestExitRequest\"\x15\n" +
 	"\x13RequestExitResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\x9c\x01\n" +

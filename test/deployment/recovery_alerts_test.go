@@ -65,7 +65,7 @@ func TestLockedOutCoordinatorReportsTheLock(t *testing.T) {
 	if slices.Contains(names, "coordinator_slow_network") || slices.Contains(names, "coordinator_control_lag") {
 		t.Errorf("the alerts are %v, expected the lock as the only problem of a coordinator", names)
 	}
-	cluster.runCommand("nimbara admin access unlock --yes --timeout %s", devtest.WaitTimeout)
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped --timeout %s", devtest.WaitTimeout)
 	cluster.waitForAlert("coordinator_locked_out", false)
 }
 

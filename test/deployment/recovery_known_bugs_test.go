@@ -45,7 +45,7 @@ func TestVersion2NodeNeedsNoNewToken(t *testing.T) {
 		cluster.runCommand("nimbara admin backup backup")
 		cluster.joinNode("previous", previousBinaries)
 		cluster.restoreBackup(cluster.hosts)
-		cluster.runCommand("nimbara admin access unlock --yes")
+		cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 		errRefused := errors.New("the restored cluster refuses the node's token")
 		expectKnownError(t, "operator-4", errRefused, func() error {
 			if cluster.checkFileContent("previous-*.log", "join with address.*join token") == nil {

@@ -139,7 +139,7 @@ func (cluster revocationSite) checkLockAndUnlock() {
 
 	cluster.revokeCredentials()
 	requireRefusal(t, cluster.newCommand("nimbara admin access unlock"), "--yes")
-	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	testcheck.RequireNoError(t, cluster.listBuckets(cluster.keptKey))
 	if err := cluster.listBuckets(cluster.revokedKey); !errors.Is(err, rpcerror.ErrUnauthenticated) {
 		t.Errorf("the revoked key received %v, expected %v", err, rpcerror.ErrUnauthenticated)
@@ -184,7 +184,7 @@ func TestUnlockAndRevocationSurviveACrash(t *testing.T) {
 	cluster := startRevocationSite(t, "a", "b", "c")
 	cluster.runCommand("nimbara admin backup backup")
 	cluster.restoreBackup(cluster.hosts)
-	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	cluster.runCommand("nimbara admin certificate revoke --role admin --name revoked")
 	for name := range cluster.hosts {
 		testcheck.RequireNoError(t, cluster.processes[name].Process.Kill())
@@ -213,6 +213,6 @@ func TestSurvivorRestartsWhileTheLockRefusesTheOthers(t *testing.T) {
 	for name, host := range cluster.hosts {
 		cluster.startService("coordinator", name, host)
 	}
-	cluster.runCommand("nimbara admin access unlock --yes --timeout %s", devtest.WaitTimeout)
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped --timeout %s", devtest.WaitTimeout)
 	cluster.startCoordinators(nil)
 }

@@ -33,7 +33,7 @@ func TestEveryRoleThatStartsDuringTheAccessLockWaitsForTheUnlock(t *testing.T) {
 	}
 	cluster.stopService("stopped")
 
-	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	cluster.waitForNodeCount(1)
 	cluster.runCommand("nimbara admin coordinator add b %s:7100", hosts["b"])
 	waitForPage(t, "http://"+hosts["b"]+":7110/ready", "ready")

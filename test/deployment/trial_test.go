@@ -199,7 +199,7 @@ func TestRestoreAtANewAddressServesAClusterWithoutNodes(t *testing.T) {
 	restoredHost := cluster.allocateHost()
 	cluster.startRestoredCoordinator("--replace", "b", restoredHost)
 	cluster.useRestoredAdmin()
-	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
 	_ = cluster.processes["a"].Wait() // It reports the supersession.
 

@@ -16,6 +16,9 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
 
+// smallFleetRefusal follows every other check of an unlock.
+const smallFleetRefusal = "never been in contact with 35 nodes"
+
 // createBucket is a customer's write to the coordinator at host.
 func (cluster revocationSite) createBucket(host, name string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(cluster.t.Context(), timeout)
@@ -50,6 +53,20 @@ func TestRestoreIsNotUnlockedWhileTheOldClusterHasTheNodes(t *testing.T) {
 		_, err := customer.ListBuckets(ctx)
 		return err
 	})
+}
+
+// No node is known to both sides, so neither can learn of the other.
+func TestRestoreOfABackupWithoutNodesIsNotUnlockedBesideTheOldCoordinator(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.joinNode("node", cluster.binaryDirectory)
+	cluster.stopService("node")
+	cluster.stopService("a")
+	cluster.startRestoredCoordinator("--replace", "b", cluster.hosts["a"])
+	cluster.useRestoredAdmin()
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), smallFleetRefusal)
 }
 
 // growAfterImage copies the data directory of the only coordinator, and then adds a second one.
@@ -142,7 +159,8 @@ func TestOverrideThatNoNodeFollowedIsUnlockedOnlyAfterItsRepetition(t *testing.T
 	cluster.startProcess("node", "nimbara-node run --data-dir node")
 	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), "too few nodes followed the override")
 	cluster.runCommand(override)
-	cluster.runCommand("nimbara admin access unlock --yes")
+	requireRefusal(t, cluster.newCommand("nimbara admin access unlock --yes"), smallFleetRefusal)
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "unlocked", devtest.WaitTimeout))
 }
 
@@ -158,7 +176,7 @@ func TestOldCoordinatorThatNewNodesJoinAfterTheUnlockAcknowledgesNoWrite(t *test
 	cluster.stopService("a")
 	cluster.startRestoredCoordinator("--replace", "b", cluster.hosts["a"])
 	cluster.useRestoredAdmin()
-	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	cluster.stopService("follower")
 	cluster.stopService("restored")
 
@@ -202,7 +220,7 @@ func TestRestoreWithNewSecretsStopsTheOldCoordinator(t *testing.T) {
 	cluster.runCommand("nimbara cluster rotate --dir cluster")
 	cluster.startRestoredCoordinator("--replace", "b", cluster.allocateHost())
 	cluster.useRestoredAdmin()
-	cluster.runCommand("nimbara admin access unlock --yes")
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 	devtest.WaitUntil(t, func(context.Context) error { return cluster.checkSuperseded() })
 	_ = cluster.processes["a"].Wait() // It reports the supersession.
 }

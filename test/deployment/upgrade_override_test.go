@@ -47,7 +47,7 @@ func TestOverrideDuringAnUpgradeLocksAccessAndRequiresReconciliation(t *testing.
 		if !slices.ContainsFunc(alerts, func(alert admin.Alert) bool { return alert.Name == "access_locked" }) {
 			t.Errorf("the alerts are %+v, expected access_locked", alerts)
 		}
-		site.runCommand("nimbara admin access unlock --yes")
+		site.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 		requireRefusal(t, site.newCommand("nimbara admin set audit.paused=false"), "admin reconcile")
 		delete(hosts, "a")
 		site.startCoordinators(hosts)

@@ -43,6 +43,9 @@ func (service adminService) ListNodes(
 	records := service.replica.state.ListNodes()
 	response.Regions = service.replica.state.ListRegions()
 	response.IsFleetLeaseExpired = service.CheckFleetLease() != nil
+	view, _ := service.replica.state.GetView()
+	leaseFleet, _ := service.replica.state.GetLeaseFleet(view.Nodes)
+	response.LastLeaseAlias = new(uint32(leaseFleet.LastAlias))
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedOutage.Load()
 		for _, record := range records {
@@ -58,6 +61,7 @@ func (service adminService) ListNodes(
 				node.UsedBytes = status.UsedBytes
 				node.TrashBytes = status.TrashBytes
 				node.KnownFleetSize = status.KnownFleetSize
+				node.KnownFleetChangeCount = status.KnownFleetChangeCount
 			}
 			response.Nodes = append(response.Nodes, node)
 		}

@@ -9,14 +9,10 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/bootclock"
-	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
-	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
-	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 var errFleetLeaseExpired = fmt.Errorf("requests are refused, because too few nodes have been in contact "+
@@ -42,40 +38,6 @@ func (lease *termLease) getRemaining(values settings.Values, now time.Duration) 
 		return 0
 	}
 	return max(lease.confirmedAt+settings.NodeOfflineTimeout.Get(values)-now, 0)
-}
-
-// updateLeaseFleet makes the joins and departures of nodes count, if the leader held the lease after it read nodes.
-// It does not retry: the next evaluation calls it again.
-//
-// The first fleet that can store a segment needs no lease. No backup from before it has an object with content, and
-// the loss of a cluster's first node must not stop the cluster.
-func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, nodes *fleet.Table, hasLease bool) {
-	group := leader.replica.group
-	recorded, isRecorded := leader.replica.state.GetLeaseFleet(nodes)
-	expected := fleet.NewLeaseFleet(nodes)
-	if group.GetFeatureVersion() < feature.Version5 || expected.LastAlias == 0 || (isRecorded && recorded == expected) {
-		return
-	}
-	if !hasLease && !isFirstUsableFleet(recorded, nodes) {
-		return
-	}
-	if _, err := control.Propose(ctx, group, control.TagIncarnation, restorepb.NewLeaseFleetCommand(expected)); err != nil {
-		leader.logger.Debug("the nodes of the fleet lease were not replicated", "error", err)
-	}
-}
-
-// isFirstUsableFleet reports whether nodes can store a segment, and recorded never could.
-func isFirstUsableFleet(recorded fleet.LeaseFleet, nodes *fleet.Table) bool {
-	if recorded.LastAlias >= ids.MinimumCommitPieces {
-		return false
-	}
-	reachableCount := 0
-	for node := range nodes.AllNodes() {
-		if node.Facts.IsReachable() && !node.Facts.IsFinal() {
-			reachableCount++
-		}
-	}
-	return reachableCount >= ids.MinimumCommitPieces
 }
 
 // fleetLease is this coordinator's copy of the termLease. It stops the answers of coordinators that a restore or an

@@ -238,3 +238,41 @@ func TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes(t *testing.
 		return f.authorizeWrite(f.Leader, key, bucket) == nil
 	})
 }
+
+func TestJoinCountsForTheLeaseOnlyAfterAQuorumHasSavedIt(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	f.allowLoopbackNodes("1h")
+	listenersByNode := map[*testNode]net.Listener{}
+	for range ids.MinimumCommitPieces {
+		node, listener := f.joinNode()
+		listenersByNode[node] = listener
+	}
+	var announcedCount atomic.Uint32
+	// reportChangeCount returns the last alias that counts afterwards.
+	reportChangeCount := func(changeCount uint32) uint32 {
+		var heartbeats sync.WaitGroup
+		for node, listener := range listenersByNode {
+			heartbeats.Go(func() {
+				request := &nodepb.HeartbeatRequest{Address: listener.Addr().String(), InstanceId: 1, KnownFleetChangeCount: changeCount}
+				reply, _ := node.sendRequest(t, request) // The callers repeat it.
+				announcedCount.Store(reply.GetFleetChangeCount())
+			})
+		}
+		heartbeats.Wait()
+		return controltest.Must(f.Leader.Server.ListNodes(t.Context())).GetLastLeaseAlias()
+	}
+	const firstCount = ids.MinimumCommitPieces
+	testcheck.WaitUntil(t, "the first nodes count", func() bool { return reportChangeCount(firstCount) == firstCount })
+
+	f.joinNode()
+	testcheck.WaitUntil(t, "the join is announced", func() bool {
+		reportChangeCount(firstCount)
+		return announcedCount.Load() == firstCount+1
+	})
+	for range 8 {
+		if lastAlias := reportChangeCount(firstCount); lastAlias != firstCount {
+			t.Fatalf("the last alias of the lease is %d before any node has saved the join, expected %d", lastAlias, firstCount)
+		}
+	}
+	testcheck.WaitUntil(t, "the join counts", func() bool { return reportChangeCount(firstCount+1) == firstCount+1 })
+}

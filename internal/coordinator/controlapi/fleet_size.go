@@ -12,25 +12,30 @@ import (
 
 const (
 	fleetSizeInterval = time.Second
-	// fleetSizeBits is the precision of the announced size, because every node syncs a file for each new value.
+	// fleetSizeBits is the precision of the announced counts relative to the size, because every node syncs a file for each new value.
 	fleetSizeBits = 6
 )
 
-// trackFleetSize keeps the count off the path of a heartbeat.
+// announcedFleet has nodepb.HeartbeatResponse.FleetSize and FleetChangeCount.
+type announcedFleet struct{ size, changeCount uint32 }
+
+// trackFleetSize keeps the counts off the path of a heartbeat.
 func (server *Server) trackFleetSize(ctx context.Context) {
 	poll.RunNowAndAtEachTick(ctx, fleetSizeInterval, func() {
 		view, _ := server.replica.state.GetView()
-		server.fleetSize.Store(uint32(fleet.NewLeaseFleet(view.Nodes).NodeCount))
+		size := uint32(fleet.NewLeaseFleet(view.Nodes).NodeCount)
+		droppedBits := uint32(1)<<max(bits.Len32(size)-fleetSizeBits, 0) - 1
+		changeCount := uint32(fleet.CountChanges(view.Nodes))
+		server.announcedFleet.Store(&announcedFleet{size: size &^ droppedBits, changeCount: (changeCount + droppedBits) &^ droppedBits})
 	})
 }
 
-// getAnnouncedFleetSize returns nodepb.HeartbeatResponse.FleetSize. A size proves to a later unlock that no coordinator
+// getAnnouncedFleet returns the zero value to announce nothing. A size proves to a later unlock that no coordinator
 // of this history can run the release of feature.Version3, whose fleet lease needs fewer nodes.
-func (server *Server) getAnnouncedFleetSize() uint32 {
-	if server.replica.state.GetAccessLock() != nil || server.replica.group.GetFeatureVersion() < feature.Version4 {
-		return 0
+func (server *Server) getAnnouncedFleet() announcedFleet {
+	announced := server.announcedFleet.Load()
+	if announced == nil || server.replica.state.GetAccessLock() != nil || server.replica.group.GetFeatureVersion() < feature.Version4 {
+		return announcedFleet{}
 	}
-	size := server.fleetSize.Load()
-	droppedBitCount := max(bits.Len32(size)-fleetSizeBits, 0)
-	return size >> droppedBitCount << droppedBitCount
+	return *announced
 }

@@ -38,6 +38,7 @@ func (batch heartbeatBatch) newRequest(now time.Time) *controlpb.ForwardHeartbea
 		request.TrashBytes = append(request.TrashBytes, heartbeat.TrashBytes)
 		request.OmitsIncarnation = append(request.OmitsIncarnation, heartbeat.OmitsIncarnation)
 		request.KnownFleetSizes = append(request.KnownFleetSizes, heartbeat.KnownFleetSize)
+		request.KnownFleetChangeCounts = append(request.KnownFleetChangeCounts, heartbeat.KnownFleetChangeCount)
 		request.ContactAges = append(request.ContactAges, int64(now.Sub(heartbeat.contactAt)))
 		request.ConfirmationAges = append(request.ConfirmationAges, int64(now.Sub(heartbeat.sentAt)))
 	}
@@ -63,10 +64,11 @@ func decodeHeartbeat(request *controlpb.ForwardHeartbeatsRequest, index int, req
 	return liveness.Heartbeat{
 		Alias: ids.NodeAlias(request.Aliases[index]), InstanceID: request.InstanceIds[index],
 		FreeBytes: request.FreeBytes[index], UsedBytes: request.UsedBytes[index], TrashBytes: request.TrashBytes[index],
-		OmitsIncarnation: request.OmitsIncarnation[index],
-		KnownFleetSize:   getElementOr(request.KnownFleetSizes, index, 0),
-		ContactAge:       requestAge + time.Duration(getElementOr(request.ContactAges, index, 0)),
-		ConfirmationAge:  requestAge + time.Duration(getElementOr(request.ConfirmationAges, index, 0)),
+		OmitsIncarnation:      request.OmitsIncarnation[index],
+		KnownFleetSize:        getElementOr(request.KnownFleetSizes, index, 0),
+		KnownFleetChangeCount: getElementOr(request.KnownFleetChangeCounts, index, 0),
+		ContactAge:            requestAge + time.Duration(getElementOr(request.ContactAges, index, 0)),
+		ConfirmationAge:       requestAge + time.Duration(getElementOr(request.ConfirmationAges, index, 0)),
 	}
 }
 

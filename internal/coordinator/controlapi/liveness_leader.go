@@ -56,6 +56,8 @@ type livenessTerm struct {
 	// startedAt is a time of bootclock, so that no lease outlasts a suspension of the machine.
 	startedAt time.Time
 	probes    *probeExchange
+	// Only updateLeaseFleet uses fleetChange.
+	fleetChange fleetChange
 
 	mutex   sync.Mutex
 	tracker liveness.Tracker
@@ -188,7 +190,7 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 		if proto.Size(update) > 0 {
 			leader.proposeUpdate(ctx, update)
 		}
-		leader.updateLeaseFleet(ctx, view.Nodes, hasLease)
+		leader.updateLeaseFleet(ctx, term, view, hasLease)
 	})
 }
 

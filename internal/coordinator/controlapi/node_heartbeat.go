@@ -45,8 +45,9 @@ func (service *nodeService) Heartbeat(
 		UsedBytes:  clampByteCount(request.UsedBytes),
 		TrashBytes: clampByteCount(request.TrashBytes),
 
-		OmitsIncarnation: feature.GetCallerVersion(ctx) < feature.Version3,
-		KnownFleetSize:   request.KnownFleetSize,
+		OmitsIncarnation:      feature.GetCallerVersion(ctx) < feature.Version3,
+		KnownFleetSize:        request.KnownFleetSize,
+		KnownFleetChangeCount: request.KnownFleetChangeCount,
 	}
 	if service.forwarder.isDuplicate(alias, request.InstanceId) {
 		// The leader must still see this instance, to admit it once the other stops.
@@ -103,13 +104,15 @@ func (service *nodeService) getReservedBytes(heartbeat liveness.Heartbeat) int64
 func (service *nodeService) newHeartbeatResponse(node *controlpb.NodeRecord) *nodepb.HeartbeatResponse {
 	view, _ := service.replica.state.GetView()
 	now := service.replica.group.GetTime()
+	announced := service.getAnnouncedFleet()
 	response := &nodepb.HeartbeatResponse{
 		ControlTime:            int64(now),
 		WallUnixNanos:          service.replica.group.GetWallTime().UnixNano(),
 		HeartbeatIntervalNanos: int64(min(liveness.GetHeartbeatInterval(view.Settings), maxHeartbeatInterval)),
 		OfflineTimeoutNanos:    int64(settings.NodeOfflineTimeout.Get(view.Settings)),
 		Facts:                  node.Facts,
-		FleetSize:              service.getAnnouncedFleetSize(),
+		FleetSize:              announced.size,
+		FleetChangeCount:       announced.changeCount,
 		OrderKeys:              service.listOrderKeys(node, now),
 		RejoinTicket:           service.rejoinKeys.issueTicket(node),
 		NoticeKey:              service.deriveNoticeKey(ids.NodeID(node.Id), service.noticeRoots.GetActiveValue())[:],

@@ -78,8 +78,8 @@ type NodeHooks struct {
 // Server implements the services of packages controlpb and adminpb, and
 // nodepb.NodeService.
 type Server struct {
-	// fleetSize is the last count of the nodes without a final fact.
-	fleetSize atomic.Uint32
+	// announcedFleet is nil before the first count.
+	announcedFleet atomic.Pointer[announcedFleet]
 
 	// NodeHooks may be set before Run and before the first request.
 	NodeHooks NodeHooks

@@ -43,6 +43,12 @@ func (leaseFleet *LeaseFleet) AddNode(alias ids.NodeAlias, facts Facts) {
 	}
 }
 
+// IsProvisional reports whether these nodes never could store a segment. They are then replaced without their quorum, so
+// they prove nothing to an unlock.
+func (leaseFleet *LeaseFleet) IsProvisional() bool {
+	return leaseFleet.LastAlias < ids.MinimumCommitPieces
+}
+
 // HasNode reports whether node counts.
 func (leaseFleet *LeaseFleet) HasNode(node *Node) bool {
 	return node.Alias <= leaseFleet.LastAlias && !node.Facts.IsFinal()
@@ -54,4 +60,20 @@ func NewLeaseFleet(nodes *Table) (leaseFleet LeaseFleet) {
 		leaseFleet.AddNode(node.Alias, node.Facts)
 	}
 	return leaseFleet
+}
+
+// CountChanges returns the number of joins plus the number of departures. Only a reinstatement lowers it.
+func CountChanges(nodes *Table) (changeCount int) {
+	for node := range nodes.AllNodes() {
+		changeCount += node.Facts.CountFleetChanges()
+	}
+	return changeCount
+}
+
+// CountFleetChanges returns a node's part of CountChanges.
+func (facts Facts) CountFleetChanges() int {
+	if facts.IsFinal() {
+		return 2
+	}
+	return 1
 }

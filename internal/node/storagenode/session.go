@@ -47,8 +47,9 @@ type session struct {
 	WallUnixNanos int64 `json:"wall_unix_nanos,omitempty"`
 	// Incarnation is the highest cluster incarnation that the node has seen.
 	Incarnation ids.Incarnation `json:"incarnation,omitempty"`
-	// FleetSize is the last size that a cluster has announced. The unlock of a restored one needs it.
-	FleetSize uint32 `json:"fleet_size,omitempty"`
+	// FleetSize and FleetChangeCount are the last that a cluster has announced. The unlock of a restored one needs them.
+	FleetSize        uint32 `json:"fleet_size,omitempty"`
+	FleetChangeCount uint32 `json:"fleet_change_count,omitempty"`
 	// ReplacedTokenDigest identifies the join token whose addresses CoordinatorAddresses has replaced.
 	ReplacedTokenDigest string `json:"replaced_token_digest,omitempty"`
 	// RejoinTicket admits the node again if a restore or an override loses its join.
@@ -87,6 +88,7 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 		RejoinTicket:         s.RejoinTicket,
 		NoticeKey:            s.NoticeKey,
 		FleetSize:            cmp.Or(reply.GetFleetSize(), s.FleetSize),
+		FleetChangeCount:     cmp.Or(reply.GetFleetChangeCount(), s.FleetChangeCount),
 		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
 		ControlTime:          clustertime.Time(reply.GetControlTime()),
 		receivedAt:           time.Now(),
@@ -131,7 +133,8 @@ func (s *session) hasSameSettings(other *session) bool {
 		slices.Equal(s.CoordinatorAddresses, other.CoordinatorAddresses) && s.Incarnation == other.Incarnation &&
 		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket) &&
 		slices.Equal(s.NoticeKey, other.NoticeKey) && (s.WallUnixNanos == 0) == (other.WallUnixNanos == 0) &&
-		s.FleetSize == other.FleetSize && len(s.SuccessorAuthorities) == len(other.SuccessorAuthorities)
+		s.FleetSize == other.FleetSize && s.FleetChangeCount == other.FleetChangeCount &&
+		len(s.SuccessorAuthorities) == len(other.SuccessorAuthorities)
 }
 
 func (s *session) isSignedWithNoticeKey(request *order.Order) bool {

@@ -71,7 +71,7 @@ func (client *Client) UnlockAccess(ctx context.Context, options UnlockOptions) e
 		if incarnation.GetIsUnconfirmed() {
 			return errUnconfirmedOverride
 		}
-		if err := client.waitForFollowers(ctx, incarnation.GetStartedAt(), checkUnlockQuorum); err != nil {
+		if err := client.waitForFollowers(ctx, incarnation.GetStartedAt(), checkFollowersForUnlock); err != nil {
 			return err
 		}
 		if err := client.waitForOldFleetLease(ctx); err != nil {

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -56,7 +58,12 @@ func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts fo
 	return counts
 }
 
-// checkUnlockQuorum fails unless the nodes that do not follow are too few for a fleet lease in the lost history.
+// checkFollowersForUnlock fails unless the nodes that do not follow are too few for a fleet lease in the lost history.
+func checkFollowersForUnlock(list *adminpb.ListNodesResponse, startedAt int64) error {
+	return cmp.Or(checkUnlockQuorum(countFollowers(list, startedAt)), checkLostFleets(list, startedAt))
+}
+
+// checkUnlockQuorum needs only the sizes of the fleet, which the programs of v0.4.0 also report.
 func checkUnlockQuorum(counts followerCounts) error {
 	fleetSize := max(counts.nodeCount, counts.maxKnownSize)
 	quorum := fleet.GetUnlockQuorum(fleetSize)
@@ -71,9 +78,8 @@ func checkUnlockQuorum(counts followerCounts) error {
 			return nil
 		}
 		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: the old coordinators may run release v0.3.0, "+
-			"which accepts writes with %d nodes, and those writes would be lost. "+
-			"Stop every old coordinator and pass --old-coordinators-stopped",
-			counts.followerCount, fleetSize, version3Quorum, ids.MinimumCommitPieces)
+			"which accepts writes with %d nodes, and those writes would be lost. %s",
+			counts.followerCount, fleetSize, version3Quorum, ids.MinimumCommitPieces, stopOldCoordinatorsRemedy)
 	}
 	if counts.followerCount >= quorum {
 		return nil
@@ -88,17 +94,18 @@ func checkUnlockQuorum(counts followerCounts) error {
 }
 
 // checkLeaseQuorum fails unless the nodes that do not follow are too few for the unlock of another history.
-func checkLeaseQuorum(counts followerCounts) error {
+func checkLeaseQuorum(list *adminpb.ListNodesResponse, startedAt int64) error {
+	counts := countFollowers(list, startedAt)
 	if quorum := min(fleet.GetLeaseQuorum(counts.nodeCount), counts.nodeCount); counts.followerCount < quorum {
 		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d", counts.followerCount, counts.nodeCount, quorum)
 	}
 	return nil
 }
 
-// waitForFollowers returns once checkCounts succeeds. It waits for node.offline_timeout, in which every
+// waitForFollowers returns once checkNodes succeeds. It waits for node.offline_timeout, in which every
 // node that runs and knows an address of the cluster sends several heartbeats.
 func (client *Client) waitForFollowers(
-	ctx context.Context, startedAt int64, checkCounts func(followerCounts) error,
+	ctx context.Context, startedAt int64, checkNodes func(list *adminpb.ListNodesResponse, startedAt int64) error,
 ) error {
 	values, err := client.fetchSettings(ctx)
 	if err != nil {
@@ -111,9 +118,9 @@ func (client *Client) waitForFollowers(
 		if err != nil {
 			return err
 		}
-		err = checkCounts(countFollowers(list, startedAt))
-		if err == nil {
-			return nil
+		err = checkNodes(list, startedAt)
+		if err == nil || errors.Is(err, errProvisionalFleet) {
+			return err
 		}
 		if err := checkIncarnation(client.fetchReconciliation(ctx)); err != nil {
 			return err

@@ -42,3 +42,14 @@ func (client *Client) RecountFleet(ctx context.Context) (leaseFleet fleet.LeaseF
 		restorepb.ReconciliationClient.ExecuteCommand, restorepb.NewLeaseFleetCommand(leaseFleet))
 	return leaseFleet, err
 }
+
+// CountNodesOutsideTheLease returns the number of nodes that have joined and do not yet count for the fleet lease.
+func (client *Client) CountNodesOutsideTheLease(ctx context.Context) (nodeCount int, err error) {
+	list, err := client.fetchNodes(ctx)
+	for _, node := range list.GetNodes() {
+		if list.LastLeaseAlias != nil && node.Record.GetAlias() > list.GetLastLeaseAlias() {
+			nodeCount++
+		}
+	}
+	return nodeCount, err
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (
@@ -72,6 +73,24 @@ func (cluster *Cluster) startWithFleet(ctx context.Context, overrides map[string
 			return nil
 		},
 	)
+}
+
+// waitForLeaseFleet returns once seven eighths of nodeCount new nodes count for the fleet lease, and enough
+// for a segment. Until then, the lease needs a quorum of the first ones.
+func (cluster *Cluster) waitForLeaseFleet(ctx context.Context, nodeCount int) error {
+	clients, err := cluster.Connect()
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	maxUncountedCount := min(nodeCount/8, max(nodeCount-ids.MinimumCommitPieces, 0))
+	return poll.WaitUntil(ctx, readyPollInterval, func() error {
+		uncountedCount, err := clients.Admin.CountNodesOutsideTheLease(ctx)
+		if err == nil && uncountedCount > maxUncountedCount {
+			return fmt.Errorf("%d of %d nodes do not count for the fleet lease yet", uncountedCount, nodeCount)
+		}
+		return err
+	})
 }
 
 // RestartGateways kills and starts the gateways, and waits until they are ready. They have then dialed

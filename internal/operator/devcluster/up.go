@@ -118,6 +118,9 @@ func createCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if err = cluster.populate(ctx, options); err == nil {
 		err = cluster.startWithFleet(ctx, nil, RoleWorker, RoleGateway)
 	}
+	if err == nil {
+		err = cluster.waitForLeaseFleet(ctx, shape.NodeCount)
+	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Down(), cluster.Close())
 	}

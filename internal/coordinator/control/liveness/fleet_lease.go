@@ -47,6 +47,20 @@ func (tracker *Tracker) GetFleetLease(view fleet.View, leaseFleet fleet.LeaseFle
 	return 0
 }
 
+// HasQuorumSaved reports whether a lease quorum of leaseFleet has saved a result of fleet.CountChanges of at least
+// changeCount. A node whose program saves none counts too, or the fleet could not change until the nodes are upgraded.
+func (tracker *Tracker) HasQuorumSaved(view fleet.View, leaseFleet fleet.LeaseFleet, changeCount int) bool {
+	missingCount := fleet.GetLeaseQuorum(leaseFleet.NodeCount)
+	for node := range view.Nodes.AllNodes() {
+		status := tracker.GetNodeStatus(node.Alias)
+		knownCount := int(status.KnownFleetChangeCount)
+		if leaseFleet.HasNode(node) && status.HasHeartbeat && (knownCount == 0 || knownCount >= changeCount) {
+			missingCount--
+		}
+	}
+	return missingCount <= 0
+}
+
 // RecordAcceptedOrder records that a node has accepted an order of this cluster, sent at sentAt.
 func (tracker *Tracker) RecordAcceptedOrder(alias ids.NodeAlias, sentAt, now time.Duration) {
 	tracker.getNode(alias, now).recordConfirmation(sentAt)

@@ -38,8 +38,8 @@ type Heartbeat struct {
 	TrashBytes int64
 	// OmitsIncarnation holds if the node may follow another cluster incarnation without saying so.
 	OmitsIncarnation bool
-	// KnownFleetSize is that of nodepb.HeartbeatRequest.
-	KnownFleetSize uint32
+	// KnownFleetSize and KnownFleetChangeCount are those of nodepb.HeartbeatRequest.
+	KnownFleetSize, KnownFleetChangeCount uint32
 	// ConfirmationAge is at least the time since the node sent the heartbeat. ContactAge is an estimate of that time,
 	// which omits a delay of up to one heartbeat interval on the node's own link.
 	ConfirmationAge, ContactAge time.Duration
@@ -57,8 +57,8 @@ type NodeStatus struct {
 	TrashBytes    int64
 	// IsDuplicated holds while two processes send heartbeats for the node.
 	IsDuplicated bool
-	// KnownFleetSize is that of the last heartbeat.
-	KnownFleetSize uint32
+	// KnownFleetSize and KnownFleetChangeCount are those of the last heartbeat.
+	KnownFleetSize, KnownFleetChangeCount uint32
 }
 
 type nodeState struct {
@@ -157,6 +157,7 @@ func (tracker *Tracker) RecordHeartbeat(
 	node.HasHeartbeat = true
 	node.failedProbe = false
 	node.KnownFleetSize = heartbeat.KnownFleetSize
+	node.KnownFleetChangeCount = heartbeat.KnownFleetChangeCount
 	node.IsDuplicated = node.reversals >= duplicateReversals
 	if !node.IsDuplicated || heartbeat.InstanceID == node.olderInstance {
 		node.FreeBytes, node.UsedBytes = heartbeat.FreeBytes, heartbeat.UsedBytes
