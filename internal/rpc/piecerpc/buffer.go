@@ -13,7 +13,9 @@ const budgetTimeout = 2 * time.Second
 
 // buffer is pooled memory, optionally charged to budgets until its release.
 type buffer struct {
+	// Exactly one of Buffer and split is set.
 	*bufferpool.Buffer
+	split *splitResponse
 	// grants is indexed like the budgets. Unused entries are nil.
 	grants [len(budgets{})]*fairshare.Grant
 }
@@ -76,4 +78,5 @@ func (memory *buffer) release() {
 		}
 	}
 	memory.Release()
+	memory.split.release()
 }

@@ -59,6 +59,8 @@ type Call struct {
 	request outgoingMessage
 	// responseLimit bounds the memory that the node can make this process allocate.
 	responseLimit int
+	// hasLargeGet is set if the first item is a get for which isSmallGet is false.
+	hasLargeGet bool
 
 	// A multi-item call holds this memory until it completes, and that of its
 	// results until Release.
@@ -148,6 +150,7 @@ func (call *Call) encodeGets() {
 	}
 	call.request.header.readAheadUnits = encodeReadAhead(readAheadCount)
 	call.responseLimit = int(min(responseLimit, MaxMessageSize))
+	call.hasLargeGet = !isSmallGet(&call.Gets[0])
 	call.request.parts = append(call.inlineParts[:0], encoded)
 	call.request.header.kind = frameGet
 	call.request.header.size = len(encoded)
@@ -177,6 +180,7 @@ func (call *Call) encodePuts() error {
 		parts = append(parts, item.Blocks...)
 	}
 	call.responseLimit = len(call.Puts) * maxPutResultSize
+	call.hasLargeGet = false
 	call.request.parts = parts
 	call.request.isPaced = call.Priority == Background
 	call.request.header.kind = framePut
@@ -211,7 +215,7 @@ func (call *Call) succeed(message incomingMessage) (err error) {
 	}
 	call.RespondedAt = convertMonotonicTime(message.startedAt)
 	call.HasSeekDelay = message.header.hasSeekDelay
-	err = call.parseResults(response.Bytes)
+	err = call.parseResults(response)
 	if err == nil && len(call.Gets) > 0 {
 		call.response = response
 	} else {
@@ -223,14 +227,14 @@ func (call *Call) succeed(message incomingMessage) (err error) {
 	return err
 }
 
-func (call *Call) parseResults(message []byte) (err error) {
+func (call *Call) parseResults(response *buffer) (err error) {
 	if len(call.Gets) > 0 {
 		results := call.inlineGetResult[:0]
 		if len(call.Gets) > 1 {
 			call.pooledGetResults = getResultSlices.Get(len(call.Gets))
 			results = call.pooledGetResults.Items[:0]
 		}
-		call.GetResults, err = parseGetResults(results, message, call.Gets)
+		call.GetResults, err = parseGetResults(results, response, call.Gets)
 		return err
 	}
 	results := call.inlinePutResult[:0]
@@ -238,7 +242,7 @@ func (call *Call) parseResults(message []byte) (err error) {
 		call.pooledPutResults = putResultSlices.Get(len(call.Puts))
 		results = call.pooledPutResults.Items[:0]
 	}
-	call.PutResults, err = parsePutResults(results, message, len(call.Puts))
+	call.PutResults, err = parsePutResults(results, response.Bytes, len(call.Puts))
 	return err
 }
 

@@ -262,6 +262,8 @@ func (connection *clientConnection) admitResponse(header frameHeader) (*buffer, 
 	case header.size > call.responseLimit:
 		return nil, fmt.Errorf("response has %d bytes, expected at most %d: %w",
 			header.size, call.responseLimit, ErrProtocol)
+	case call.hasLargeGet && header.size > maxFramePayload:
+		return &buffer{split: &splitResponse{remainingSize: int64(header.size)}}, nil
 	}
 	return newBuffer(header.size), nil
 }

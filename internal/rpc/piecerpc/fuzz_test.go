@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 )
 
 // readAllMessages returns the messages that precede the end or an error of wire.
@@ -66,7 +68,12 @@ func FuzzParseMessage(f *testing.F) {
 		})
 		putResults, err := parsePutResults(nil, message, 2)
 		checkReencoding(t, message, putResults, err, appendPutResult)
-		getResults, err := parseGetResults(nil, message, []GetItem{{Order: item.Order}, {}})
+		items := []GetItem{{Order: item.Order}, {}}
+		getResults, err := parseGetResults(nil, &buffer{Buffer: &bufferpool.Buffer{Bytes: message}}, items)
+		splitResults, _, splitError := parseSplitResponse(message, 3, items)
+		if (err == nil) != (splitError == nil) || !slices.EqualFunc(getResults, splitResults, areResultsEqual) {
+			t.Errorf("message %x has results %v and error %v, but %v and %v when split", message, getResults, err, splitResults, splitError)
+		}
 		checkReencoding(t, message, getResults, err, func(encoded []byte, result *GetResult) []byte {
 			header := make([]byte, getResultHeaderSize)
 			encodeGetResultHeader(header, result.Status, len(result.Data), len(result.Proof))

@@ -48,30 +48,45 @@ func encodeGetResultHeader(header []byte, status Status, dataSize, proofSize int
 	binary.BigEndian.PutUint32(header[5:], uint32(proofSize))
 }
 
-// parseGetResults appends one result per item to results. They alias message.
-func parseGetResults(results []GetResult, message []byte, items []GetItem) ([]GetResult, error) {
+func getResultSizes(header []byte) (dataSize, proofSize int64) {
+	return int64(binary.BigEndian.Uint32(header[1:])), int64(binary.BigEndian.Uint32(header[5:]))
+}
+
+// parseGetResults appends one result per item to results. They alias response.
+func parseGetResults(results []GetResult, response *buffer, items []GetItem) ([]GetResult, error) {
+	var message []byte
+	if response.split != nil {
+		message = response.split.metadata
+	} else {
+		message = response.Bytes
+	}
+	takeBytes := func(maxSize int64) []byte {
+		size := min(maxSize, int64(len(message)))
+		taken := message[:size:size]
+		message = message[size:]
+		return taken
+	}
 	for index := range items {
-		if len(message) < getResultHeaderSize {
-			return nil, fmt.Errorf("get result %d is truncated to %d bytes: %w", index, len(message), ErrProtocol)
+		header := takeBytes(getResultHeaderSize)
+		if len(header) < getResultHeaderSize {
+			return nil, fmt.Errorf("get result %d is truncated to %d bytes: %w", index, len(header), ErrProtocol)
 		}
-		result := GetResult{Status: Status(message[0])}
-		dataSize := int64(binary.BigEndian.Uint32(message[1:]))
-		proofSize := int64(binary.BigEndian.Uint32(message[5:]))
-		message = message[getResultHeaderSize:]
-		end := dataSize + proofSize
-		if !result.Status.isValid() || (result.Status != StatusOK && end != 0) || end > int64(len(message)) ||
-			dataSize > int64(items[index].Order.SizeLimit) || proofSize > MaxProofSize {
-			return nil, fmt.Errorf(
-				"get result %d has status %q, %d data bytes and %d proof bytes with %d bytes remaining: %w",
-				index, result.Status, dataSize, proofSize, len(message), ErrProtocol,
-			)
-		}
+		result := GetResult{Status: Status(header[0])}
+		dataSize, proofSize := getResultSizes(header)
 		if result.Status == StatusOK {
-			result.Data = message[:dataSize:dataSize]
-			result.Proof = message[dataSize:end:end]
+			if response.split != nil {
+				result.Data = response.split.getData(index)
+			} else {
+				result.Data = takeBytes(dataSize)
+			}
+			result.Proof = takeBytes(proofSize)
+		}
+		if !result.Status.isValid() || int64(len(result.Data)) != dataSize || int64(len(result.Proof)) != proofSize ||
+			dataSize > int64(items[index].Order.SizeLimit) || proofSize > MaxProofSize {
+			return nil, fmt.Errorf("get result %d has status %q, %d of %d data bytes and %d of %d proof bytes: %w",
+				index, result.Status, len(result.Data), dataSize, len(result.Proof), proofSize, ErrProtocol)
 		}
 		results = append(results, result)
-		message = message[end:]
 	}
 	return results, checkConsumed(message)
 }

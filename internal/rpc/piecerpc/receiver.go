@@ -178,7 +178,7 @@ func (receiver *receiver) startMessage(
 	if err != nil {
 		return message, false, err
 	}
-	if payload != nil {
+	if payload != nil && len(prefix) > 0 {
 		copy(payload.Bytes, prefix)
 	}
 	*partial = assembly{
@@ -193,9 +193,12 @@ func (receiver *receiver) startMessage(
 func (receiver *receiver) readPayload(
 	partial *assembly, size int, ack pacing.AckMode,
 ) (message incomingMessage, isComplete bool, err error) {
-	if partial.payload == nil {
+	switch {
+	case partial.payload == nil:
 		_, err = io.CopyN(io.Discard, receiver.stream, int64(size))
-	} else {
+	case partial.payload.split != nil:
+		err = partial.payload.split.readBytes(receiver.stream, size)
+	default:
 		_, err = io.ReadFull(receiver.stream, partial.payload.Bytes[partial.receivedCount:][:size])
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/order"
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -82,7 +83,9 @@ type Range struct {
 	// NodeTime is the duration of the dial and the call.
 	NodeTime time.Duration
 
-	call *call
+	// dataBuffer owns Data, unless it is nil. call owns the rest.
+	dataBuffer *bufferpool.Buffer
+	call       *call
 }
 
 // Failure describes a holder that did not serve a read.
@@ -151,6 +154,7 @@ func (read *Read) IsComplete() bool { return len(read.Ranges) >= read.RequiredCo
 // Release recycles the memory of Ranges, and empties it.
 func (read *Read) Release() {
 	for index := range read.Ranges {
+		read.Ranges[index].dataBuffer.Release()
 		read.Ranges[index].call.removeReference()
 	}
 	read.Ranges = nil
@@ -258,7 +262,9 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 				PieceRoot: request.pieceRoot,
 				Number:    request.getHolder().Number,
 				NodeTime:  nodeTime,
-				call:      call,
+
+				dataBuffer: call.rpc.TakeDataBuffer(index),
+				call:       call,
 			})
 		} else {
 			if call.isStalled.Load() {
