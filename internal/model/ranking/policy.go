@@ -82,8 +82,7 @@ func (policy *Policy) getPriority(counts *Counts) (priority Priority, reason Wai
 	awaitsReturns := policy.AreNodesReturning && counts.Health+counts.Offline >= policy.Threshold
 	isInjured := counts.Health+counts.WithinGrace < policy.Threshold
 	switch {
-	// A change of topology alone causes no urgency, because it destroys no piece.
-	case counts.Health < policy.UrgentThreshold && counts.Health+counts.Excess < policy.Threshold:
+	case counts.Health < policy.UrgentThreshold:
 		return PriorityUrgent, WaitForTargets
 	case isInjured && awaitsReturns:
 		return PriorityNone, WaitForReturningNodes

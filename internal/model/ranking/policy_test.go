@@ -127,7 +127,7 @@ func TestSlotsOfAnOfflineRegionStayListed(t *testing.T) {
 	}
 }
 
-func TestChangeOfTopologyCausesRepairButNoUrgency(t *testing.T) {
+func TestLowHealthFromAChangeOfTopologyIsUrgent(t *testing.T) {
 	for name, merge := range map[string]func(node *fleet.Node){
 		"region": func(node *fleet.Node) { node.Region = 0 },
 		"subnet": func(node *fleet.Node) { node.Subnet = 1 },
@@ -141,8 +141,9 @@ func TestChangeOfTopologyCausesRepairButNoUrgency(t *testing.T) {
 		assessor := NewAssessor(view)
 		slots := newSlots(ids.TotalPieces)
 		plan := assessor.PlanSlots(slots, 0)
-		if plan.Counts.Health > 40 || plan.Counts.Retrievable != 80 || plan.Priority != PriorityNormal {
-			t.Errorf("%s: the plan is %+v, expected a low health, 80 retrievable and normal priority", name, plan)
+		if plan.Counts.Health > 40 || plan.Counts.Retrievable != 80 || plan.Priority != PriorityUrgent ||
+			int(plan.Rank) != plan.Counts.Health {
+			t.Errorf("%s: the plan is %+v, expected 80 retrievable, and urgency with a low health as the rank", name, plan)
 		}
 		executePlan(view, slots, plan, rand.New(rand.NewPCG(1, 1)))
 		counts := assessor.AssessSlots(slots, 0).Counts
