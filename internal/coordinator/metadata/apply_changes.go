@@ -253,30 +253,29 @@ func (editor *slotEditor) admitHolder(change *slotChange) SlotOutcome {
 		editor.subnets.Reset(&editor.apply.goals, editor.apply.nodes, holders.GetAliases())
 		editor.mayHaveLostSlot = len(holders.GetLostAliases()) > 0
 	}
-	node := editor.apply.nodes.GetNode(change.NewHolder)
 	if editor.segment.Slots[change.Number].IsOnHealthyNode(editor.apply.nodes) {
-		return editor.admitMove(change, node)
+		return editor.admitMove(change)
 	}
 	// An eligible node is healthy, so subnets has it unless its slot is lost.
 	holdsLostSlot := editor.mayHaveLostSlot && editor.holdsOtherSlot(change)
-	if holdsLostSlot || !editor.subnets.TryAddHolder(node) {
+	if holdsLostSlot || !editor.subnets.TryAddHolder(change.NewHolder) {
 		return SlotPlacementViolated
 	}
 	if editor.layout != nil {
-		editor.layout.AddHolder(node)
+		editor.layout.AddHolder(editor.apply.nodes.GetNode(change.NewHolder))
 	}
 	return SlotApplied
 }
 
 // admitMove takes the change of a slot on a healthy node.
-func (editor *slotEditor) admitMove(change *slotChange, target *fleet.Node) SlotOutcome {
+func (editor *slotEditor) admitMove(change *slotChange) SlotOutcome {
 	nodes := editor.apply.nodes
 	if editor.layout == nil {
 		editor.layout = &editor.apply.memory.layout
 		*editor.layout = editor.apply.goals.NewLayout()
 		editor.layout.AddHealthyHolders(nodes, editor.readHolders().GetAliases())
 	}
-	if editor.holdsOtherSlot(change) || !editor.layout.MovePiece(nodes.GetNode(change.Holder), target) {
+	if editor.holdsOtherSlot(change) || !editor.layout.MovePiece(nodes.GetNode(change.Holder), nodes.GetNode(change.NewHolder)) {
 		return SlotHealthy
 	}
 	editor.subnets = nil

@@ -80,11 +80,12 @@ func (apply *applier) admitSegment(
 
 // admitHolders empties each slot whose holder is ineligible, or shares the subnet of an earlier one.
 func (apply *applier) admitHolders(slots *record.Slots) (pieceCount uint32, survivalError error) {
-	// This loop is separate, so that the processor overlaps its 80 cache misses.
-	var facts [ids.TotalPieces]fleet.Facts
-	for number := range facts {
-		facts[number] = apply.nodes.GetFacts(slots[number].Alias)
+	var aliases [ids.TotalPieces]ids.NodeAlias
+	for number := range aliases {
+		aliases[number] = slots[number].Alias
 	}
+	var facts [ids.TotalPieces]fleet.Facts
+	apply.nodes.LoadRowFacts(facts[:], aliases[:])
 	layout := apply.goals.NewLayout()
 	for number, slot := range slots {
 		slots[number] = record.Slot{}

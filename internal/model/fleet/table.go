@@ -52,7 +52,10 @@ const pageSize = 64
 type page struct {
 	// knownMask has bit i set if nodes[i] is a node.
 	knownMask uint64
-	nodes     [pageSize]Node
+	// facts and subnets repeat those fields of nodes in a tenth of the cache lines. An alias without a node has unknownFacts.
+	facts   [pageSize]Facts
+	subnets [pageSize]SubnetID
+	nodes   [pageSize]Node
 	// changedAt is at least the ChangedAt of every node.
 	changedAt Epoch
 }
@@ -65,7 +68,9 @@ func (p *page) getNode(index uint) *Node {
 }
 
 // emptyPage is shared by all ranges of aliases without a node.
-var emptyPage = &page{}
+var emptyPage = &page{facts: [pageSize]Facts(slices.Repeat([]Facts{unknownFacts}, pageSize))}
+
+const unknownFacts = Offline | OfflineBeyondGrace
 
 // Table is an immutable set of nodes. The zero value is the empty table at
 // epoch 0. Successive tables share their unchanged pages.
@@ -95,10 +100,23 @@ func (table *Table) GetNode(alias ids.NodeAlias) *Node {
 // GetFacts returns the facts of alias. An unknown alias, including that of an
 // empty slot, is neither healthy nor reachable.
 func (table *Table) GetFacts(alias ids.NodeAlias) Facts {
-	if node := table.GetNode(alias); node != nil {
-		return node.Facts
+	return table.getPage(int(alias / pageSize)).facts[alias%pageSize]
+}
+
+// GetSubnet returns Node.Subnet of alias, or 0 for an unknown one.
+func (table *Table) GetSubnet(alias ids.NodeAlias) SubnetID {
+	return table.getPage(int(alias / pageSize)).subnets[alias%pageSize]
+}
+
+// LoadRowFacts sets facts[index] to GetFacts(aliases[index]). It reads them from the nodes' rows in one short loop, so
+// that the processor overlaps the cache misses of a caller that needs those rows next.
+func (table *Table) LoadRowFacts(facts []Facts, aliases []ids.NodeAlias) {
+	for index, alias := range aliases {
+		facts[index] = unknownFacts
+		if node := table.GetNode(alias); node != nil {
+			facts[index] = node.Facts
+		}
 	}
-	return Offline | OfflineBeyondGrace
 }
 
 // AllNodes iterates in alias order.
@@ -146,6 +164,8 @@ func (table *Table) WithChanges(epoch Epoch, changes []Node) *Table {
 			next.pages[index] = target
 		}
 		target.nodes[node.Alias%pageSize] = node
+		target.facts[node.Alias%pageSize] = node.Facts
+		target.subnets[node.Alias%pageSize] = node.Subnet
 		target.changedAt = max(target.changedAt, node.ChangedAt)
 		target.knownMask |= 1 << (node.Alias % pageSize)
 	}

@@ -61,3 +61,22 @@ func BenchmarkChangeOneOf100000Nodes(b *testing.B) {
 		table.ListChanges(epoch - 1)
 	}
 }
+
+func TestColumnsEqualTheRowsOfEachTable(t *testing.T) {
+	first := new(Table).WithChanges(1, []Node{{Alias: 1, Subnet: 7}, {Alias: 3 * pageSize, Subnet: 8, Facts: Unvetted}})
+	second := first.WithChanges(2, []Node{{Alias: 1, Subnet: 9, Facts: Contained}, {Alias: pageSize + 1, Subnet: 10}})
+	for _, table := range []*Table{{}, first, second} {
+		for alias := range ids.NodeAlias(5 * pageSize) {
+			expected := Node{Facts: Offline | OfflineBeyondGrace}
+			if node := table.GetNode(alias); node != nil {
+				expected = *node
+			}
+			var rowFacts [1]Facts
+			table.LoadRowFacts(rowFacts[:], []ids.NodeAlias{alias})
+			if table.GetFacts(alias) != expected.Facts || rowFacts[0] != expected.Facts || table.GetSubnet(alias) != expected.Subnet {
+				t.Errorf("epoch %d, alias %d: facts are %v and %v and subnet is %d, expected %v and %d", table.GetEpoch(), alias,
+					table.GetFacts(alias), rowFacts[0], table.GetSubnet(alias), expected.Facts, expected.Subnet)
+			}
+		}
+	}
+}

@@ -45,16 +45,16 @@ const noDomain = uint64(fleet.NoOwner)
 
 func getLocation(node *fleet.Node, hasSubnetRule bool) location {
 	return location{
-		subnet: getSubnetKey(node, hasSubnetRule), owner: uint64(node.Owner), alias: node.Alias,
+		subnet: getSubnetKey(node.Alias, node.Subnet, hasSubnetRule), owner: uint64(node.Owner), alias: node.Alias,
 		region: getRegionKey(node.Region), isUnvetted: node.Facts.HasAny(fleet.Unvetted),
 	}
 }
 
-func getSubnetKey(node *fleet.Node, hasSubnetRule bool) uint64 {
+func getSubnetKey(alias ids.NodeAlias, subnet fleet.SubnetID, hasSubnetRule bool) uint64 {
 	if hasSubnetRule {
-		return uint64(node.Subnet)
+		return uint64(subnet)
 	}
-	return uint64(node.Alias)
+	return uint64(alias)
 }
 
 func getRegionKey(region fleet.RegionID) uint16 { return uint16(region) + 1 }
@@ -143,7 +143,7 @@ func (goals Goals) NewLayout() Layout { return Layout{goals: goals} }
 
 // HasRoom reports whether node would add a piece, because neither it nor its subnet holds one.
 func (layout *Layout) HasRoom(node *fleet.Node) bool {
-	return layout.subnets.GetCount(getSubnetKey(node, layout.goals.DistinctSubnets)) == 0
+	return layout.subnets.GetCount(getSubnetKey(node.Alias, node.Subnet, layout.goals.DistinctSubnets)) == 0
 }
 
 // HasOwnerRoom reports whether the owner of node is below its cap.
@@ -156,19 +156,12 @@ func (layout *Layout) AddHolder(node *fleet.Node) { layout.addLocation(layout.lo
 
 // AddHealthyHolders adds those of aliases that name a healthy node.
 func (layout *Layout) AddHealthyHolders(nodes *fleet.Table, aliases []ids.NodeAlias) {
-	visitHealthyNodes(nodes, aliases, layout.AddHolder)
-}
-
-func visitHealthyNodes(nodes *fleet.Table, aliases []ids.NodeAlias, visit func(*fleet.Node)) {
-	// The first loop has no unpredictable branch, so that the processor overlaps its cache misses.
 	var facts [ids.TotalPieces]fleet.Facts
 	for chunk := range slices.Chunk(aliases, len(facts)) {
-		for index, alias := range chunk {
-			facts[index] = nodes.GetFacts(alias)
-		}
+		nodes.LoadRowFacts(facts[:], chunk)
 		for index, alias := range chunk {
 			if facts[index].IsHealthy() {
-				visit(nodes.GetNode(alias))
+				layout.AddHolder(nodes.GetNode(alias))
 			}
 		}
 	}
