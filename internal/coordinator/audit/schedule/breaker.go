@@ -46,13 +46,20 @@ type observation struct {
 	failing bool
 }
 
+// latestObservation is the zero value for a node without a recent result.
+type latestObservation struct {
+	observation
+	exists bool
+}
+
 // CircuitBreaker detects faults that are too widespread to be those of single nodes. The
 // zero value is ready for use. It is not safe for concurrent use.
 type CircuitBreaker struct {
 	// StartTime is that of the leader's term.
 	StartTime clustertime.Time
 
-	latest map[ids.NodeAlias]observation
+	// latest is indexed by alias.
+	latest []latestObservation
 	// recent is a ring of the results of nodes that were not under suspicion.
 	// Suspects are challenged more often, and would dominate it.
 	recent      [recentResultCount]observation
@@ -67,11 +74,11 @@ func (breaker *CircuitBreaker) RecordOutcome(
 	if outcome == reputation.OutcomeVoid {
 		return
 	}
-	if breaker.latest == nil {
-		breaker.latest = map[ids.NodeAlias]observation{}
+	for len(breaker.latest) <= int(alias) {
+		breaker.latest = append(breaker.latest, latestObservation{})
 	}
 	result := observation{time: now, failing: outcome != reputation.OutcomePassed}
-	breaker.latest[alias] = result
+	breaker.latest[alias] = latestObservation{observation: result, exists: true}
 	if !wasSuspect {
 		breaker.recent[breaker.recentCount%recentResultCount] = result
 		breaker.recentCount++
@@ -87,18 +94,21 @@ func (breaker *CircuitBreaker) GetState(
 	// With enough budget, every node that holds a piece has at least one attempt in this window.
 	window := 2 * (max(policy.CoverageInterval, policy.GetRetryInterval(false)) + policy.Timeout)
 	for alias, result := range breaker.latest {
-		if now.Sub(result.time) > window {
-			delete(breaker.latest, alias)
-			continue
+		switch {
+		case !result.exists:
+		case now.Sub(result.time) > window:
+			breaker.latest[alias] = latestObservation{}
+		default:
+			state.countNode(result.failing)
 		}
-		state.countNode(result.failing)
 	}
 	state.RecentCount = state.ChallengedCount
 	// Stored passes may predate a fault, so they outweigh the recent results only until a new leader has its own.
 	hasOwnResults := now.Sub(breaker.StartTime) > 2*(policy.CoverageInterval+policy.Timeout)
 	state.Open = hasOwnResults && isMajority(state.FailingCount, state.RecentCount)
 	for member := range nodes {
-		if _, hasResult := breaker.latest[member.Alias]; hasResult || member.Facts.IsFinal() {
+		hasResult := int(member.Alias) < len(breaker.latest) && breaker.latest[member.Alias].exists
+		if hasResult || member.Facts.IsFinal() {
 			continue
 		}
 		node := getNode(member)

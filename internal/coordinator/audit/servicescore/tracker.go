@@ -52,9 +52,11 @@ type nodeState struct {
 type Tracker struct {
 	random *rand.Rand
 	// nodes is indexed by alias.
-	nodes       []nodeState
-	reporters   []*reporterState
-	crossChecks crossChecks
+	nodes     []nodeState
+	reporters []*reporterState
+	// lastReporterIndex is where findReporter starts, because a report names its reporter once for each node.
+	lastReporterIndex int
+	crossChecks       crossChecks
 	// challengeCredit is the unspent budget of piece challenges in bytes, as of creditedAt.
 	challengeCredit float64
 	creditedAt      clustertime.Time
@@ -89,8 +91,12 @@ func (tracker *Tracker) getNode(node *fleet.Node) *nodeState {
 }
 
 func (tracker *Tracker) findReporter(reporter Reporter) *reporterState {
-	for _, state := range tracker.reporters {
+	if index := tracker.lastReporterIndex; index < len(tracker.reporters) && tracker.reporters[index].Reporter == reporter {
+		return tracker.reporters[index]
+	}
+	for index, state := range tracker.reporters {
 		if state.Reporter == reporter {
+			tracker.lastReporterIndex = index
 			return state
 		}
 	}
