@@ -7,6 +7,7 @@ import (
 	"path"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/overrideauth"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
@@ -125,8 +127,23 @@ func interceptUnary(
 	start := time.Now()
 	response, err := handler(ctx, request)
 	err = convertError(err)
-	requestSeconds.WithLabelValues(info.FullMethod, status.Code(err).String()).Observe(time.Since(start).Seconds())
+	getRequestObserver(info.FullMethod, status.Code(err)).Observe(time.Since(start).Seconds())
 	return response, err
+}
+
+// successObservers has the series of requestSeconds for codes.OK by method, which spares a request a lock and the
+// validation of its labels.
+var successObservers sync.Map
+
+func getRequestObserver(method string, code codes.Code) prometheus.Observer {
+	if code != codes.OK {
+		return requestSeconds.WithLabelValues(method, code.String())
+	}
+	observer, found := successObservers.Load(method)
+	if !found {
+		observer, _ = successObservers.LoadOrStore(method, requestSeconds.WithLabelValues(method, code.String()))
+	}
+	return observer.(prometheus.Observer)
 }
 
 func interceptStream(

@@ -3,14 +3,16 @@ package feature
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"google.golang.org/grpc/metadata"
 )
 
-const userAgentFormat = "nimbara/%d"
+const userAgentPrefix = "nimbara/"
 
 // GetUserAgent returns the gRPC user agent by which this program states its version.
-func GetUserAgent() string { return fmt.Sprintf(userAgentFormat, Latest) }
+func GetUserAgent() string { return fmt.Sprintf("%s%d", userAgentPrefix, Latest) }
 
 // GetCallerVersion returns the highest version that the sender of the gRPC request in ctx
 // supports. A coordinator leases to a worker only the work that this version can do.
@@ -19,11 +21,13 @@ func GetCallerVersion(ctx context.Context) uint32 {
 	if len(userAgents) == 0 {
 		return Latest // The caller is in this process.
 	}
-	var version uint32
-	if _, err := fmt.Sscanf(userAgents[0], userAgentFormat, &version); err != nil {
+	product, _, _ := strings.Cut(userAgents[0], " ")
+	digits, hasPrefix := strings.CutPrefix(product, userAgentPrefix)
+	version, err := strconv.ParseUint(digits, 10, 32)
+	if !hasPrefix || err != nil {
 		return Version1 // That release sends only the user agent of the gRPC library.
 	}
-	return version
+	return uint32(version)
 }
 
 // CheckProgram returns an error that names program if its version is below Minimum.
