@@ -33,6 +33,8 @@ type deletedRanges struct {
 	lastSequence uint64
 	// deletionCount counts the calls of Transaction.Delete.
 	deletionCount uint64
+	// samples is nil before the first one.
+	samples *deletionSamples
 }
 
 // findFirstReaching returns the index of the first range whose upper bound is at least key.
@@ -85,6 +87,7 @@ func (ranges *deletedRanges) replaceRanges(first, end int, replacements ...delet
 }
 
 // recordSet splits the range that contains key. A part with equal bounds stays, so that recordDeletion restores the range.
+// So does one with a sample, because a series of insertions at one end of a range leaves all its deleted rows in one part.
 func (ranges *deletedRanges) recordSet(key []byte) {
 	index, found := ranges.findContaining(key)
 	if !found {
@@ -92,15 +95,14 @@ func (ranges *deletedRanges) recordSet(key []byte) {
 	}
 	below := ranges.list[index]
 	below.deletedKeyCount /= 2
-	if below.deletedKeyCount < minDeletedRowCount {
-		ranges.replaceRanges(index, index+1)
-		return
-	}
 	inserted := newKeyRange(key, 0)
 	above := below
 	below.upper = inserted.lower
 	above.lower = inserted.upper
-	ranges.replaceRanges(index, index+1, below, above)
+	isShort := func(part deletedRange) bool {
+		return part.deletedKeyCount < minDeletedRowCount && !ranges.samples.hasKeyIn(part.emptyRange)
+	}
+	ranges.replaceRanges(index, index+1, slices.DeleteFunc([]deletedRange{below, above}, isShort)...)
 }
 
 // recordDeletion extends the ranges that end at key or start directly after it.

@@ -78,6 +78,71 @@ func TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted(t *testing.T) {
 	}
 }
 
+// deleteRows creates the rows from index 1000 on, and deletes them in batches. order is a permutation of their offsets.
+func deleteRows(t *testing.T, store *GroupStore, order []int) {
+	commitTransaction(t, store, func(transaction *Transaction) {
+		for offset := range order {
+			transaction.Set(formatVersionKey(1000+offset), nil)
+		}
+	})
+	// The snapshot keeps the deleted rows from being dropped, as an older table with their values does.
+	snapshot := store.database.NewSnapshot()
+	t.Cleanup(func() { testcheck.RequireNoError(t, snapshot.Close()) })
+	for batch := range slices.Chunk(order, 1000) {
+		commitTransaction(t, store, func(transaction *Transaction) {
+			for _, offset := range batch {
+				transaction.Delete(formatVersionKey(1000 + offset))
+			}
+		})
+	}
+}
+
+func listOffsets(count int) (offsets []int) {
+	for offset := range count {
+		offsets = append(offsets, offset)
+	}
+	return offsets
+}
+
+func expectShortSeek(t *testing.T, store *GroupStore) {
+	commitTransaction(t, store, func(transaction *Transaction) {
+		if stepCount := countStepsToEnd(t, transaction, formatVersionKey(1000)); stepCount > 4*deletionsPerProbe {
+			t.Errorf("the seek took %d steps, expected at most %d", stepCount, 4*deletionsPerProbe)
+		}
+	})
+}
+
+func TestSeekDoesNotStepOverRowsThatWereDeletedBeforeARestart(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	state := openTestState(t, fileSystem)
+	createReplicas(t, state)
+	deleteRows(t, state.GetGroup(1), listOffsets(2*deletionsPerSample))
+	revived := formatVersionKey(1000 + deletionsPerSample - 1) // It is a sample.
+	commitTransaction(t, state.GetGroup(1), func(transaction *Transaction) { transaction.Set(revived, nil) })
+	_, err := state.Flush()
+	testcheck.RequireNoError(t, err)
+
+	store := openTestState(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})).GetGroup(1)
+	commitTransaction(t, store, func(transaction *Transaction) {
+		if _, found, err := transaction.Get(revived); !found || err != nil {
+			t.Errorf("Get(%q) returned %v and %v, expected true and nil", revived, found, err)
+		}
+		transaction.Delete(revived)
+	})
+	expectShortSeek(t, store)
+}
+
+func TestInsertionsAtOneEndKeepADeletedRange(t *testing.T) {
+	store := openTestGroup(t)
+	deleteRows(t, store, listOffsets(2*deletionsPerSample))
+	commitTransaction(t, store, func(transaction *Transaction) {
+		for index := range 40 {
+			transaction.Set(formatVersionKey(index), nil)
+		}
+	})
+	expectShortSeek(t, store)
+}
+
 func TestGetDoesNotStepOverEarlierValuesOfDeletedKey(t *testing.T) {
 	const cycleCount = 2000
 	commitTransaction(t, openTestGroup(t), func(transaction *Transaction) {

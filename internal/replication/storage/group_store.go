@@ -106,6 +106,9 @@ func (t *Transaction) Delete(key []byte) {
 	if t.deletedRanges.deletionCount%deletionsPerProbe == 0 {
 		t.writeError = cmp.Or(t.writeError, t.probeDeletedRange(t.encodeKey(key)))
 	}
+	if t.deletedRanges.deletionCount%deletionsPerSample == 0 && t.store != nil {
+		t.writeError = cmp.Or(t.writeError, t.sampleDeletion(t.encodeKey(key)))
+	}
 	if t.isIndexed(key) {
 		t.deleteIndexEntry(key)
 	}

@@ -159,6 +159,9 @@ func (s *State) load(groupCount int, logger *slog.Logger) error {
 			return err
 		}
 	}
+	if err := s.loadDeletedRanges(); err != nil {
+		return err
+	}
 	if err := s.options.FS.RemoveAll(s.stagingDirectory); err != nil {
 		return err
 	}
