@@ -14,8 +14,27 @@ keys of its own memtable.
 
 **Cost.** A mix of reads, writes and deletions in the store takes about 5% more CPU time (three runs: 18.3 to 19.7 µs before, and 19.6 to 20.3 after).
 
-**Not bounded.** The ranges are in memory. After a restart, or after deletions in random order, one entry crosses a range once. With 1.5 million rows, every seek took 0.2 to 1.2 s
-before. Now the first takes 0.1 ms after deletions in order and 330 ms after random ones, and later ones under 0.02 ms.
+**Restarts.** The ranges are in memory, so the first entry after a restart crossed a range again, unless a compaction had removed it. So did an entry after
+about 15 insertions at one end of a range, each of which halved its estimated size. The store now keeps every 15,779th deleted key, in 256 slots for each group.
+It crosses the gaps around them when it opens, and keeps the part of a split range that has one. Stored ranges were rejected: a wrong one would hide rows,
+and an earlier release would not maintain them. A start is longer by those crossings, and a sample keeps a deleted key's name until another replaces it.
+Deleting 1.5 million rows took 1.84 to 1.89 s before, and 1.81 to 1.88 s after.
 
-**Tests.** `TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted` and `TestGetDoesNotStepOverEarlierValuesOfDeletedKey` count steps.
-`TestDeletedRangesHideNoRow` compares the results with a model.
+**Large objects.** Apply read every segment of a commit whose precheck of health had expired or failed, or was omitted because the segments were small:
+250 ms for 5 TiB. From feature version 5, it reads at most 4,096. Above that it takes the proposer's verdict, if that is at most 5 s old, and otherwise asks for
+one. During the commit of 60,000 segments, the slowest write of another client took 163 ms before, and 15 ms after (one run each). The entry that completes 10,000 parts takes 50 ms.
+
+**Open: deletions in random order.** The gaps join only in the last entries, so one later seek crosses most of the rows: 0.75 to 0.89 s for 1.5 million that no compaction
+had removed. The attempt was to probe at every deletion while probes find long gaps:
+
+| Ranges kept | Slowest entry of 1,000 deletions | The seek | All deletions |
+|---|---|---|---|
+| Without the attempt | 58 to 96 ms | 745 to 887 ms | 6.0 to 6.7 s |
+| 2,048 | 132 to 139 ms | 78 to 88 ms | 8.8 s |
+| 32,768 | 108 to 128 ms | 606 to 652 ms | 8.8 to 8.9 s |
+
+It misses the limit of 100 ms, and would slow the deletions of tables in which apply never seeks. More ranges need a tree, because a seek copies and searches their list.
+
+**Tests.** `TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted`, `TestGetDoesNotStepOverEarlierValuesOfDeletedKey`, `TestSeekDoesNotStepOverRowsThatWereDeletedBeforeARestart`
+and `TestInsertionsAtOneEndKeepADeletedRange` count steps. `TestDeletedRangesHideNoRow` compares the results with a model. `TestApplyNeverChecksTheSegmentsOfLargeContent`
+covers large objects. `TestSeekDoesNotStepOverRowsThatWereDeletedInRandomOrder` shows the open case, and is expected to fail.

@@ -41,3 +41,21 @@ func TestTimeThatARecoverySkipsExpiresNoUpload(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreKeepsTheAgesOfAnIdleShard(t *testing.T) {
+	const idleTime = 10 * maxCheckpointAge
+	shard := newTestShard(t)
+	startedAt := shard.GetTime()
+	for range idleTime / time.Minute {
+		shard.sweepAfter(time.Minute)
+	}
+	store := shard.CloneStore()
+	restoredAt := shard.GetTime().Add(1000 * idleTime)
+	testcheck.RequireNoError(t, ApplyRestoration(store, restoredAt))
+	clock, err := readClock(store)
+	testcheck.RequireNoError(t, err)
+	age := time.Duration(toElapsedMillis(clock, restoredAt)-toElapsedMillis(clock, startedAt)) * time.Millisecond
+	if age < idleTime-maxCheckpointAge || age > idleTime {
+		t.Errorf("the age is %s after the restore, expected at most %s less than %s", age, maxCheckpointAge, idleTime)
+	}
+}
