@@ -130,6 +130,15 @@ func (controller *rateController) increaseRate(measured sample, now time.Time) {
 	}
 }
 
+// addRoundTrip raises the initial rate to that at which a frame has crossed the link, if it took the whole round trip.
+func (controller *rateController) addRoundTrip(acknowledged mark, now time.Time) {
+	roundTrip := max(now.Sub(acknowledged.sentAt), time.Microsecond)
+	rate := min(float64(acknowledged.size)/roundTrip.Seconds(), maxStartupGain*acknowledged.bytesPerSecond)
+	if controller.isStarting() && rate > controller.bytesPerSecond {
+		controller.setRate(rate, now)
+	}
+}
+
 // decreaseRate reports whether the congestion has lasted long enough for that.
 func (controller *rateController) decreaseRate(measured sample, excessDelay time.Duration, now time.Time) bool {
 	start := &controller.congestionStart

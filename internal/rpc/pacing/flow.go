@@ -109,6 +109,8 @@ func (flow *Flow) RequestGrant(request Request) Grant {
 		pacer.controller.tolerance = &customerTolerance
 	}
 	hasTurn := flow.hasTurn || len(pacer.waiters) == 0
+	// A message that has waited needs a prompt sample too, until the rate is known.
+	flow.isLimited = flow.isLimited || (flow.hasTurn && pacer.controller.isStarting())
 	flow.hasTurn = false
 	flow.isStalled = flow.isAckOverdue(now)
 	if flow.isStalled {
@@ -234,6 +236,8 @@ func (flow *Flow) acknowledgeMarks(markCount uint32, receivedAt Clock) bool {
 		measured.gapDuration = measured.getDepartureTime().Sub(flow.previous.getDepartureTime())
 		measured.delayDecrease = flow.previous.queueDelay - measured.queueDelay
 		flow.pacer.addSample(measured, now)
+	} else if measured.ack == AckImmediate {
+		flow.pacer.addFirstSample(measured.mark, now)
 	}
 	flow.previous = measured
 	return true

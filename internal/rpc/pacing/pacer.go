@@ -97,10 +97,16 @@ func (pacer *Pacer) isDue(now time.Time) bool {
 	return pacer.getDueTime().Sub(now) < slack
 }
 
-// addSample takes the queue delay of an acknowledged mark.
-func (pacer *Pacer) addSample(acknowledged sample, now time.Time) {
+// addFirstSample takes the mark of a flow without a base delay, which has just been acknowledged. In a wide fleet, each
+// flow sends one message in several seconds.
+func (pacer *Pacer) addFirstSample(acknowledged mark, now time.Time) {
 	previousRate := pacer.controller.bytesPerSecond
-	excessDelay, isDecreased := pacer.controller.addSample(acknowledged, now)
+	pacer.controller.addRoundTrip(acknowledged, now)
+	pacer.shortenPause(previousRate, now)
+}
+
+// shortenPause applies a large increase of the rate to the bytes that have been granted.
+func (pacer *Pacer) shortenPause(previousRate float64, now time.Time) {
 	if gain := pacer.controller.bytesPerSecond / previousRate; gain >= minStartupGain && pacer.idleAt.After(now) {
 		pacer.idleAt = now.Add(time.Duration(float64(pacer.idleAt.Sub(now)) / gain))
 		// A timer that has fired is armed again by its function.
@@ -108,6 +114,13 @@ func (pacer *Pacer) addSample(acknowledged sample, now time.Time) {
 			pacer.armTimer(now)
 		}
 	}
+}
+
+// addSample takes the queue delay of an acknowledged mark.
+func (pacer *Pacer) addSample(acknowledged sample, now time.Time) {
+	previousRate := pacer.controller.bytesPerSecond
+	excessDelay, isDecreased := pacer.controller.addSample(acknowledged, now)
+	pacer.shortenPause(previousRate, now)
 	if isDecreased {
 		// A queue that never empties would become part of the base delay.
 		excessDelay = acknowledged.queueDelay - acknowledged.getLinkTime()/2

@@ -197,3 +197,30 @@ func TestAckOfUnsentMarksIsInvalid(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstMessageOfAFlowRaisesTheInitialRate(t *testing.T) {
+	const size = 28 << 10
+	for roundTrip, expectedRate := range map[time.Duration]float64{
+		2 * millisecond: maxStartupGain * initialRate, 40 * millisecond: size / 0.04, 200 * millisecond: initialRate,
+	} {
+		runInBubble(t, roundTrip.String(), func(t *testing.T) {
+			pacer := NewPacer(initialRate)
+			request := Request{MinSize: size, MaxSize: size, BacklogSize: size, HasCustomers: true}
+			pacer.NewFlow(func() {}).RequestGrant(request)
+			resumed := make(chan struct{})
+			flow := pacer.NewFlow(func() { close(resumed) })
+			if grant := flow.RequestGrant(request); grant.Size != 0 {
+				t.Fatalf("the second flow has grant %+v, expected a wait", grant)
+			}
+			<-resumed
+			if grant := flow.RequestGrant(request); grant.Ack != AckImmediate {
+				t.Fatalf("the resumed flow has grant %+v, expected AckImmediate", grant)
+			}
+			time.Sleep(roundTrip)
+			flow.HandleAck(1, ReadClock())
+			if rate := pacer.GetRate(); rate != expectedRate {
+				t.Errorf("the rate is %.0f bytes a second, expected %.0f", rate, expectedRate)
+			}
+		})
+	}
+}
