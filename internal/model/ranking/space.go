@@ -40,7 +40,10 @@ func MeasureSpace(view fleet.View) SpaceBudget {
 // MeasureSpaceWithout returns the budget of view after the loss of the nodes for which isLost holds.
 func MeasureSpaceWithout(view fleet.View, isLost func(*fleet.Node) bool) SpaceBudget {
 	reserve := fleet.NewReserve(view.Settings)
-	var free, reserved, used, missing []float64
+	free := make([]float64, 0, view.Nodes.GetAliasLimit())
+	reserved := make([]float64, 0, view.Nodes.GetAliasLimit())
+	used := make([]float64, 0, view.Nodes.GetAliasLimit())
+	var missing []float64
 	for node := range view.Nodes.AllNodes() {
 		if node.Facts.IsFinal() {
 			continue

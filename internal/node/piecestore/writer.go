@@ -26,9 +26,10 @@ const (
 	maxInterleavedPreallocation = 32 << 10
 	pageSize                    = 4 << 10
 	// Record parts of up to maxGatheredPartSize are copied into writes of up to
-	// maxGatheredWriteSize, so that a repair batch is one system call.
+	// maxGatheredWriteSize, so that a repair batch takes few system calls. A larger buffer would be
+	// new memory for most batches, and cause a collection.
 	maxGatheredPartSize  = 64 << 10
-	maxGatheredWriteSize = 768 << 10
+	maxGatheredWriteSize = 128 << 10
 )
 
 var zeroBytes [maxPreallocation + pageSize]byte
