@@ -134,6 +134,7 @@ func (delivery *delivery) acceptJobs(jobs []*job) {
 		for _, job := range jobs {
 			delivery.addJobResult(job, policy)
 		}
+		shareLowestHealth(jobs, delivery.threshold)
 		delivery.publishUsage()
 		close(accepted)
 	})

@@ -98,12 +98,24 @@ func (meter *progressMeter) getUnfinishedFraction(lease *lease) float64 {
 	return float64(meter.unfinishedBytes[lease]) / float64(lease.plannedBytes)
 }
 
+// getMaxSaturatedBytes returns the backlog from which a saturated worker leases nothing. It includes the writes that
+// follow the reads so far, up to those of one batch, so that the next reads overlap with its coding and its writes.
+func (meter *progressMeter) getMaxSaturatedBytes(batchBytes int64, setupDuration time.Duration) float64 {
+	// A repair writes about as many bytes as it reads.
+	var unwrittenBytes int64
+	for lease, unfinishedBytes := range meter.unfinishedBytes {
+		unwrittenBytes += min(max(int64(lease.bytesRead.Load())-int64(lease.bytesWritten.Load()), 0), unfinishedBytes)
+	}
+	overlapBytes := float64(min(unwrittenBytes, batchBytes/2))
+	return max(meter.bytesPerSecond*maxSaturatedBacklog.Seconds(), overlapBytes) + meter.bytesPerSecond*setupDuration.Seconds()
+}
+
 // measureBacklog updates Worker.isOverloaded. It returns nil while the worker accepts no work.
 func (worker *Worker) measureBacklog(meter *progressMeter) *repairpb.Backlog {
 	backlog := meter.addSample(worker.leases.listMembers(), worker.AreProcessorsSaturated(), time.Now())
 	backlog.UnfinishedBytes += uint64(worker.leasingBytes.Load())
-	maxDuration := maxSaturatedBacklog + time.Duration(worker.setupDuration.Load())
-	worker.isOverloaded.Store(backlog.IsSaturated && float64(backlog.UnfinishedBytes) > meter.bytesPerSecond*maxDuration.Seconds())
+	maxBytes := meter.getMaxSaturatedBytes(worker.getBatchByteLimit(), time.Duration(worker.setupDuration.Load()))
+	worker.isOverloaded.Store(backlog.IsSaturated && float64(backlog.UnfinishedBytes) > maxBytes)
 	if worker.Fitness.GetWorkShare() == 0 {
 		return nil
 	}

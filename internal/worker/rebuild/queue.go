@@ -19,13 +19,38 @@ const queueKeyHealthShift = 56
 // without bound. A small segment that is not urgent keeps its position after a receipt, so it is committed once.
 func (task *segmentTask) getQueueKey(threshold int) queueKey {
 	health := task.health
-	if !task.isUrgent && !task.isLarge() {
+	if task.isBatched() {
 		health = max(health-task.storedCount, task.lease.urgentThreshold)
 	}
 	return queueKey(min(health, threshold))<<queueKeyHealthShift | queueKey(task.sequence)
 }
 
 func (key queueKey) getHealth() int { return int(key >> queueKeyHealthShift) }
+
+func (task *segmentTask) isBatched() bool { return !task.isUrgent && !task.isLarge() }
+
+// shareLowestHealth sets segmentTask.sharedHealth for jobs that have ended together.
+func shareLowestHealth(jobs []*job, threshold int) {
+	lowestHealth := threshold
+	for _, job := range jobs {
+		if job.task.isBatched() && len(job.outputs) > 0 {
+			lowestHealth = min(lowestHealth, job.task.getQueueKey(threshold).getHealth())
+		}
+	}
+	for _, job := range jobs {
+		job.task.sharedHealth = lowestHealth
+	}
+}
+
+// getReadyKey orders the target whose first piece this is. The targets of one targetSubset start their calls together,
+// so its segments end together. Ordered by the health of their first pieces, all subsets would end with the last calls.
+func (piece *piece) getReadyKey() queueKey {
+	key := piece.queueKey
+	if !piece.task.isBatched() {
+		return key
+	}
+	return key - queueKey(max(key.getHealth()-piece.task.sharedHealth, 0))<<queueKeyHealthShift
+}
 
 // targetSpeed separates the targets that hold the memory of a write for long from the others.
 type targetSpeed uint8
@@ -166,13 +191,13 @@ func (queue *pieceQueue) findReadyTarget(speed targetSpeed, threshold int) *targ
 			target.isChanged = false
 			if first := target.getFirstPiece(threshold); first != nil {
 				target.isReady = true
-				target.readyKey = first.queueKey
+				target.readyKey = first.getReadyKey()
 				queue.readyTargets[target.speed].ReplaceOrInsert(target)
 			}
 		}
 		queue.changedTargets = queue.changedTargets[:0]
 		target, found := queue.readyTargets[speed].Min()
-		if !found || target.getFirstPiece(threshold).queueKey == target.readyKey {
+		if !found || target.getFirstPiece(threshold).getReadyKey() == target.readyKey {
 			return target
 		}
 		queue.markChanged(target)

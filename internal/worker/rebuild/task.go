@@ -61,6 +61,8 @@ type segmentTask struct {
 
 	// health is from the last assessment, plus 1 for each receipt since then.
 	health int
+	// sharedHealth is the lowest health in a queueKey among the small segments whose last jobs ended with this one's.
+	sharedHealth int
 	// sequence orders the tasks of equal health. It is 0 until the end of the first job.
 	sequence uint64
 	// class is that of the first job.
