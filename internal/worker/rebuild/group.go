@@ -289,6 +289,7 @@ func (group *jobGroup) deliverJobs(isDelivered func(*job) bool) {
 	}
 	group.jobs = runningJobs
 	group.urgentJobs = slices.DeleteFunc(group.urgentJobs, isDelivered)
+	releaseScatteredTargets(endedJobs)
 	group.worker.delivery.acceptJobs(endedJobs)
 	group.backlog.removeWork(load, usefulBytes, time.Now())
 	group.worker.statistics.jobCount.Add(-load.SegmentCount)

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/nodeload"
 )
 
@@ -43,6 +44,23 @@ func TestEachRunOfALargeGroupFillsTheCallsOfItsOwnTargets(t *testing.T) {
 	for subset, pieceCount := range pieceCounts {
 		if subset.size < minSubsetSize || pieceCount/subset.size < piecesPerTarget {
 			t.Errorf("%d pieces have %d targets, expected at least %d with %d each", pieceCount, subset.size, minSubsetSize, piecesPerTarget)
+		}
+	}
+}
+
+func TestOnlyFewJobsOfSeveralSubsetsLoseTheirTargets(t *testing.T) {
+	for _, test := range []struct {
+		jobCount, subsetCount int
+		expectsTargets        bool
+	}{{20, 1, true}, {20, 2, false}, {piecesPerTarget*minSubsetSize + 1, 2, true}} {
+		subsets := make([]targetSubset, test.subsetCount)
+		var jobs []*job
+		for index := range test.jobCount {
+			jobs = append(jobs, &job{targets: &subsets[index%len(subsets)], outputs: []*piece{{target: &fleet.Node{}}}})
+		}
+		releaseScatteredTargets(jobs)
+		if hasTarget := !jobs[0].outputs[0].needsTarget(); hasTarget != test.expectsTargets {
+			t.Errorf("with %+v, hasTarget is %t", test, hasTarget)
 		}
 	}
 }

@@ -133,10 +133,7 @@ func (group *jobGroup) assignTargetSubsets() {
 	if len(group.jobs) == 1 {
 		return
 	}
-	pieceCount := 0
-	for _, job := range group.jobs {
-		pieceCount += len(job.outputs)
-	}
+	pieceCount := countOutputs(group.jobs)
 	subsetCount := max(pieceCount/(piecesPerTarget*minSubsetSize), 1)
 	size := max(pieceCount/subsetCount/piecesPerTarget, minSubsetSize)
 	for jobs := range slices.Chunk(group.jobs, (len(group.jobs)+subsetCount-1)/subsetCount) {
@@ -145,6 +142,27 @@ func (group *jobGroup) assignTargetSubsets() {
 			job.targets = targets
 		}
 	}
+}
+
+// releaseScatteredTargets takes jobs that end together. If one subset would hold their pieces, but they have several, it
+// leaves their placement to the delivery. The few jobs that a slow source has delayed then need the calls of one subset.
+func releaseScatteredTargets(jobs []*job) {
+	isScattered := slices.ContainsFunc(jobs, func(job *job) bool { return job.targets != jobs[0].targets })
+	if !isScattered || countOutputs(jobs) > piecesPerTarget*minSubsetSize {
+		return
+	}
+	for _, job := range jobs {
+		for _, output := range job.outputs {
+			output.target = nil
+		}
+	}
+}
+
+func countOutputs(jobs []*job) (pieceCount int) {
+	for _, job := range jobs {
+		pieceCount += len(job.outputs)
+	}
+	return pieceCount
 }
 
 func (job *job) getPreferredSelector(policy *targetPolicy) *placement.Selector {
