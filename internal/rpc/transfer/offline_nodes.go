@@ -17,6 +17,11 @@ var ErrNodeOffline = fmt.Errorf("the node has been marked offline: %w", piecerpc
 func (session *Session) CancelCallsToOfflineNodes(nodes *fleet.Table) {
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
+	if session.checkedNodes == nodes && session.checkedTag == session.lastTag {
+		return
+	}
+	session.checkedNodes = nodes
+	session.checkedTag = session.lastTag
 	for _, call := range session.calls {
 		if call.node.Facts.IsReachable() && !nodes.GetFacts(call.node.Alias).IsReachable() {
 			call.link.updateLink(func() { call.link.peer.recordTimeout(time.Now()) })

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
@@ -88,6 +89,9 @@ type Session struct {
 	lastTag   int
 	latencies [directionCount]latencySummary
 	events    Events
+	// These are the argument and lastTag of the last CancelCallsToOfflineNodes.
+	checkedNodes *fleet.Table
+	checkedTag   int
 	// longestRead covers the calls of a customer's reads that have been delivered.
 	longestRead nodeWait
 	// hasObsoleteRequests is set when a read ends before all of its requests have.
