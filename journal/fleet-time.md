@@ -7,6 +7,7 @@ and that the rate yielded to the coordinators' latency. So the coordinators came
 
 1. Does `fleet run` work unattended across machines, and what do a packet and a byte cost on their network? Thirteen machines answered that.
 2. Where does the time of the full size go, before any change? One machine cannot hold 20,000 nodes with their own kernels and CPU time.
+3. With the first changes, are the targets met, and what is the next limit? Its profiles guide the remaining changes.
 
 Two of the three runs before these were [spoiled by their procedure](fleet-scale.md#the-full-size-without-the-tail). The hosts now wait for the observer's events instead of for times.
 

@@ -179,7 +179,8 @@ func (leader *livenessLeader) runTerm(ctx context.Context) {
 			})
 		}
 		outages.AddTransitions(update, view, state.GetNode, group.GetTime())
-		if isAllowed := leader.hooks.AllowsDisqualification; isAllowed != nil && !isAllowed() {
+		// The hook waits for the audits' mutex, which an outage keeps busy.
+		if isAllowed := leader.hooks.AllowsDisqualification; len(update.Disqualified) > 0 && isAllowed != nil && !isAllowed() {
 			update.Disqualified = nil
 		}
 		if isUnexpired := leader.hooks.HasUnexpiredAbsence; isUnexpired != nil {
