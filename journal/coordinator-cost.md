@@ -5,7 +5,8 @@ requests of all groups for 2 ms, and confirms their reads with one query per pee
 shards, on followers every 20 ms. Orders come from a dense table of prepared keys. Nodes send heartbeats over TLS without HTTP/2.
 The process requests huge pages itself, and forces no garbage collection. New clusters have 128 shards.
 A busy leader confirms a read with the nearest quorum only.
-The target of 5 cores at 24,000 operations a second is **not** reached: they take [10.9](#fourth-round). [Sizing](../docs/sizing.md) has the
+A change of slots takes one quorum round, and level 0 is compacted after four flushes.
+The target of 5 cores at 24,000 operations a second is **not** reached: they take [11.5](#the-difference-from-ad2f78fe). [Sizing](../docs/sizing.md) has the
 figures on separate machines.
 
 ## Problem
@@ -345,30 +346,84 @@ were not built: by the table, each saves 3 to 9%, and all together would not rea
 
 ## The difference from ad2f78fe
 
-On 32 idle cores, the benchmark with `--duration 20s` took 9.5 to 9.9 cores at ad2f78fe and 11.7 to 12.4 at c86c4c17, each with its own lab. **The cause was not found**, because no
-smaller run reproduces the difference. These are single runs of ad2f78fe and 3b869471 on 5 or 11 Intel cores of a loaded machine, with the profiler running. Parts that had not changed varied by up to a quarter.
+With `--duration 20s`, the benchmark took 9.7 cores at ad2f78fe and 11.9 two releases later. Four smaller runs on shared cores had not reproduced that: they had fewer
+segments or fewer nodes, and ended before a compaction. These profiles are of the full benchmark on 32 idle AMD EPYC cores, each commit with its own lab, with the profiler running.
 
-| Coordinators | Segments | Nodes | Uploads; downloads a second | Cores at ad2f78fe | Cores at 3b869471 |
-|---|---|---|---|---|---|
-| 3 | 600,000 | 20,000 | 1,500; 4,500 | 3.15 | 2.78, over 130 s |
-| 3 | 900,000 | 2,000 | 6,000; 6,000 | 5.74 | 5.59, 5.61 |
-| 3, with `GOMAXPROCS=32` | 600,000 | 2,000 | 3,000; 9,000 | 5.47 | 4.64 |
-| 1, with one replica | 3 million | 2,000 | 6,000; 6,000 | 3.32 | 2.38 |
+| Cores | ad2f78fe | 8ce72b3c |
+|---|---|---|
+| All, in alternating runs. The first of ad2f78fe exceeded its limit of 200 s | 10.6, 9.7 | 11.6, 12.4, 12.2 |
+| Compactions and the writing of tables, in the third run | 0.3 | 1.3 |
+| The quietest 3 s of each run | 9.7, 8.8 | 10.2, 10.5, 10.4 |
 
-Periodic scans account for 0.3 to 0.5 cores of each saving. Without any scans, the profiles of the second row have 4.88 cores before, and 5.07 and 5.04 after, which is 4% more.
+**Half of the difference is compaction, and mostly shows that ad2f78fe was measured too favorably.** The benchmark ingests its rows into the lowest level, so that commit started with an empty base level.
+A later one builds the listing index at its start, which leaves 3 million entries and 264 MB there. Its nodes also join in 12 s instead of 130, so the 2.6 million rows of the shards' node tables are probably what it compacts in the first 6 s of the traffic.
+Each compaction of level 0 rewrites the base level. In a cluster that has run for a while, that level is full in either version.
 
-| Candidate | Measurement |
+So we did **not** move the built index to the lowest level. That would probably lower this figure by most of a core, and change nothing once a cluster has written 512 MB.
+
+The other half is flat. The largest parts that a profile separates are the index's insertions, the third level that a point read now visits, the gate with its second check of the secret, and the sizing of
+responses for their memory bound. None exceeds 0.2 cores. The checks that the bug fixes added after c86c4c17 are not visible: that commit took 11.7 to 12.4 cores.
+
+**Fewer compactions** do help a steady state. A test of the store alone wrote 1.5 million uploads into 128 shards, and then measured 2 million more, each with the two reads of a download. One run each, side by side:
+
+| Flushes for each compaction of level 0 | Compacted, GB | CPU time without the reads, µs an upload | The two reads, µs |
+|---|---|---|---|
+| 2, Pebble's default | 11.0 | 74 | 47 |
+| **4** | 7.6 | 68 | 49 |
+| 8 | 5.5 | 66 | 57 |
+
+An upload is written on three replicas and comes with three downloads, so 4 gains and 8 does not.
+
+| Three alternating runs | 8ce72b3c | cdd7041b | cdd7041b with profile-guided optimization |
+|---|---|---|---|
+| Cores | 12.0, 11.8, 12.0 | 12.2, 11.2, 11.5 | 11.1, 11.3, 10.3 |
+| The same without compactions and the writing of tables | 11.1, 10.7, 10.9 | 11.3, 10.6, 10.5 | 10.8, 10.3, 10.0 |
+| p99, ms | 14.2, 12.7, 12.2 | 13.0, 11.7, 12.5 | 11.2, 11.2, 11.1 |
+
+**The 9.7 cores were not recovered.** The gain is 4%, and the ranges overlap. Whether a compaction falls into the 20 s decides more than any change did. Profile-guided optimization gains about 4% more,
+with a profile of this benchmark and of the full fleet. We left it out, because it compiles every dependency a second time for each build of the tests.
+
+## Repair beside customers
+
+In a run of the full fleet at 8ce72b3c, a coordinator's mean latency rose from 10 ms to between 25 and 40 at 50,000 commits a second, and repair yielded to that. Its process used 3.3 of 8 cores: 26% for apply,
+13% for flushes and compactions, 7% for scans and 4% for selectors. Reads were as slow as writes, and on busy machines slower, although they touch no disk.
+
+| Change | What it removes | Measured by itself |
+|---|---|---|
+| A repair that only adds pieces checks a set of subnets, in reused memory. Only a move builds a layout | The counts of regions and owners, a search of the slots for each piece, and two allocations of a record | Apply fell from 6.5 to 4.2 cores in the last pair below, uploads included |
+| A commit reads its records without a quorum round, unless one is absent, and so does the update of the queue. Late receipts do the same | Two of a commit's three round trips, and one of two for late receipts | No |
+| Read rounds overlap within one zone | A read waited for the round in progress, which adds half a round, and its query then left outside the host's batch | No |
+| Level 0 is compacted after four flushes | A third of the compacted bytes | Above |
+| [The control leader leads fewer shards](fitness-to-lead.md#the-control-leader) | Customers' requests on the busiest machine | No |
+
+These ran together. The command is `GOMAXPROCS=8 nimbara-lab coordinator --coordinators 12 --replicas 5 --connections 40 --accounts 600 --segments 1600000 --min-health 40 --uploads 1000
+--downloads 3000 --repairs 30000 --skip-faults --duration 12s`, on 32 cores. It ends before the control leader transfers shards, and its commits have 20 segments, half as many as the fleet's.
+
+| Three alternating runs | 8ce72b3c | c9412e15 |
+|---|---|---|
+| Repairs a second | 20,200, 25,600, 29,600 | 30,100, 30,000, 29,800 |
+| Coordinators' cores | 18.9, 20.8, 21.6 | 18.9, 18.4, 18.5 |
+| Customers' p50, ms | 207, 60, 10.1 | 3.3, 7.4, 2.8 |
+| Their p99, ms | 1,090, 613, 73 | 28, 59, 17 |
+| Wait for the host's CPUs, s | 529, 70, 1 | 96, 121, 1 |
+
+The last pair is the fair one. Its compactions fell from 2.7 to 0.6 cores, which so short a run overstates. Raft's messages and wake-ups rose from 6.0 to 7.5 cores, because a coordinator with spare time forms smaller batches.
+They are now the largest part, followed by Pebble's point reads at about 10 µs on each replica.
+
+Later changes were taken from these profiles, and not timed:
+
+| Change | Share before |
 |---|---|
-| The listing index and the other new work of apply | At the full 6,000 uploads a second, apply rose from 0.95 to 1.03 cores on three replicas together |
-| Followers' scans for their health tables | 0.05 to 0.12 cores in the first 20 s, and under 0.01 afterwards |
-| Compactions that remain from the load | None during the traffic, 22 s after the start with 3 million segments and 2,000 nodes |
-| Traffic that starts soon after the joins | With 20,000 nodes, which joined in 16 s, and 750,000 segments in 32 shards, the first 18 s took 5.02 cores and the next 4.82. Flushes and compactions were 0.21 and 0.01 |
+| The node table has dense columns of facts and subnets | 4% of that benchmark were cache misses on its rows |
+| A shard's report lists the exiting nodes from its scan | 0.4% in the fleet |
+| Traffic reports find their nodes in that table | 0.8% |
+| A service report finds its reporter once, and the circuit breaker keeps its results in an array | About 0.1 cores of the control leader |
 
-So the new work and the earlier start explain roughly 0.2 cores each at these sizes, and the cheaper scans offset both. Compactions may take more with 3 million segments and 20,000 nodes together.
-4f7bc215, which has the fast joins but neither the index nor the health tables, [already took 11.1 to 11.3 cores](fleet-epochs.md) with `--churn 5`.
+**Not built.** A longer batch interval for clusters with many peers would save about a quarter of Raft's packets at 5 ms, by calculation, but the fleet's coordinators had idle cores, so it would only add latency.
+A read need not wait for the apply of committed repairs, but by calculation only 3% of the reads meet one.
 
-Three coordinators with 3 million segments, the full rate and 32 idle AMD cores were not profiled. The next step is a profile of both commits there, and a run of the current one
-that waits 130 s after its joins. Until then, the 23% must count as a possible regression.
+**Wrong guesses.** We expected the counts of a layout to be slow for their hash collisions. A table of four times the size took 3.3 instead of 3.9 µs for 80 holders, and was dropped. We also expected one loop over a
+segment's new holders to hide their cache misses. Each still took 65 ns, which led to the dense columns.
 
 ## Tried and reverted
 

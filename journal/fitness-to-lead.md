@@ -127,6 +127,24 @@ These are three alternating pairs each on the three local coordinators, in windo
 So the steps avoid a demotion in a moderate overload, and the halving avoids the second demotion in a severe one. The first 10 s are not helped, and at 8,000 more operations failed in them, perhaps
 because a step delays the demotion. While a coordinator is demoted, the p99 is lower than while it is limited: 11 and 16 ms against 115 and 127.
 
+## The control leader
+
+In the full fleet, the control leader used 1.5 to 2 cores more than its peers, whose processes used 2.5 in all. It led as many shards, at three to five times their latency. The limit above then moved five
+of them in the middle of the repair, which were five of that run's eight transfers.
+
+| Option | Judgement |
+|---|---|
+| Add the control group's work to its request rate | Transfers that do not even out the counts have a budget of four, so the rest would take half an hour |
+| Count the control group as several groups | A coordinator of the last release would see an underloaded peer, and return the shards |
+| **A second limit of led shards** | Chosen. It uses the same gossip as the first |
+
+The control group weighs as much as one in 128 shards for each 2,000 nodes, and at most as an eighth of all. The value is from that one run, in which the extra work exceeded that of leading eleven shards. Of 128 shards and
+20,000 nodes, the control leader keeps 1 among twelve coordinators and 36 among three. Offline nodes count, so an outage changes nothing. A new control leader accepts no shard beyond its limit, but transfers
+none for a minute, since a failover is often part of an outage.
+
+The others lead up to 12 shards instead of 11, which lengthens their scans as much. Hand-overs and elections still prefer the control leader for its low load, and it passes those shards on.
+`TestControlLeaderLeadsFewerShardsOnlyAMinuteAfterItsElection` has the scenario.
+
 ## One order for hand-overs
 
 Four predicates chose a successor, each added for one bug, and [verdicts-3](bugs/verdicts-3-relapsed-successor-keeps-groups.md) stayed open because members

@@ -1,7 +1,7 @@
 # Zones
 
 **Decision.** A coordinator's zone is a field of the replicated member list. The planner that assigns voters limits each zone to a minority of
-every group. A group moves a voter through a joint configuration, and with two zones left a write waits for both. Between zones, read rounds overlap and fitness compares only remote links.
+every group. A group moves a voter through a joint configuration, and with two zones left a write waits for both. Read rounds overlap, and between zones fitness compares only remote links.
 [Automatic replacement](automatic-replacement.md) covers long outages.
 
 ## Problem
@@ -74,7 +74,7 @@ runs of each program, on 4 cores of a machine with a load average near 100.
 
 No coordinator was unfit and no leader changed. A read used to wait for the round in progress before its own began. In the simulation, with
 100 reads a second, overlap lowered the mean from 1.60 to 1.15 quorum round trips. The first version overlapped in every cluster. Without zones
-a slow round means a pause or overload, where more queries cannot help, so that case is unchanged. The CPU cost of overlap was not measured.
+a slow round means a pause or overload, where more queries cannot help, so that case was left unchanged. That was wrong for [busy machines](coordinator-cost.md#repair-beside-customers), and rounds now overlap everywhere.
 
 A ticket issued in advance would remove a PUT's first round trip; that is not built. A clock lease would remove the quorum round, and is
 rejected because a paused leader would then give wrong answers.
