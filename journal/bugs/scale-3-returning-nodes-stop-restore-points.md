@@ -22,6 +22,7 @@ the longest gap fell from 15 s to under 10 s, and the failed cuts from 6 to 0, i
 
 **What remains.** A cut and its changes take about eight consecutive round trips. With all processes and a compiler on three cores, a coordinator's call to *itself* took up to 2.2 s, a round up to 8 s, and a write
 about 10 s. Writing the archive took under 30 ms. One demotion, whose transfers must not wait, then still gave gaps of 11 to 19 s. No acknowledged write of that run waited over 10 s for a point.
+Without the compiler, three outages gave one gap of 10 s. There is no test of this remainder, which depends only on the available CPU time.
 
 **Cost.** Such coordinators can delay writes for up to 2 s for a cut, and balance their groups more slowly.
 
