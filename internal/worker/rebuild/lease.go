@@ -58,6 +58,8 @@ type lease struct {
 	trialEndsAt             time.Time
 	hasStoredPiece          atomic.Bool
 	bytesRead, bytesWritten atomic.Uint64
+	// rebuiltLargeCount counts the large segments whose first job has produced pieces.
+	rebuiltLargeCount atomic.Int64
 	// segmentIDs has the concatenated IDs, and isCommitted an element for each. That is set once the
 	// segment's final result is sent.
 	segmentIDs  []byte

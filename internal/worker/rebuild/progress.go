@@ -110,12 +110,21 @@ func (meter *progressMeter) getMaxSaturatedBytes(batchBytes int64, setupDuration
 	return max(meter.bytesPerSecond*maxSaturatedBacklog.Seconds(), overlapBytes) + meter.bytesPerSecond*setupDuration.Seconds()
 }
 
+// getDeliveringBytes returns the part of the last sample that belongs to large segments that have been rebuilt. Those wait
+// for the links of their targets, which can take longer than maxSaturatedBacklog however idle the processors are.
+func (meter *progressMeter) getDeliveringBytes() (byteCount float64) {
+	for lease, unfinishedBytes := range meter.unfinishedBytes {
+		byteCount += float64(unfinishedBytes) * float64(lease.rebuiltLargeCount.Load()) / float64(len(lease.isCommitted))
+	}
+	return byteCount
+}
+
 // measureBacklog updates Worker.isOverloaded. It returns nil while the worker accepts no work.
 func (worker *Worker) measureBacklog(meter *progressMeter) *repairpb.Backlog {
 	backlog := meter.addSample(worker.leases.listMembers(), worker.AreProcessorsSaturated(), time.Now())
 	backlog.UnfinishedBytes += uint64(worker.leasingBytes.Load())
 	maxBytes := meter.getMaxSaturatedBytes(worker.getBatchByteLimit(), time.Duration(worker.setupDuration.Load()))
-	worker.isOverloaded.Store(backlog.IsSaturated && float64(backlog.UnfinishedBytes) > maxBytes)
+	worker.isOverloaded.Store(backlog.IsSaturated && float64(backlog.UnfinishedBytes)-meter.getDeliveringBytes() > maxBytes)
 	if worker.Fitness.GetWorkShare() == 0 {
 		return nil
 	}

@@ -50,6 +50,7 @@ func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 	}
 	delivery.spool.residentTasks[task] = struct{}{}
 	if isFirstJob && task.isLarge() {
+		task.lease.rebuiltLargeCount.Add(1)
 		task.balanceTargets(task.pieces, &delivery.balancer, policy)
 	}
 	if job.assessor == nil || job.assessor.GetView().Nodes != delivery.view.Nodes {
