@@ -95,3 +95,9 @@ The kernel and the test network's tunnel take nearly as much as the process. Two
 One run at 8fda35be was safe and finished after 29.3 s. Its timeline and the customers' latencies were not kept. Each worker's metrics show 16,000 to 38,000 segments, by its speed, and all workers
 ended within about 4 s. The rankings for slow calls fell only from 4.8 to 2.9% of the CPU time. Most workers now had calls that waited for the background rate for most of the run, so
 less CPU time alone may not shorten it.
+
+## Takeovers behind a slow shard
+
+In the full fleet at 7667c9b6, the writes ended after 22 s and the commits after 25. Only the new control leader was late: its commits waited 1.6 to 2.2 s for [their window](coordinator-cost.md).
+Idle workers then took over 5,800 segments of its shards, whose results were most likely waiting there already. That added 0.8 s of commits to the same queue, by calculation.
+A lease now does not age while the shard has one of its commits in progress, except for its urgent segments. That change has run only in the tests.

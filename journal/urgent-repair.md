@@ -34,3 +34,27 @@ An urgent batch of its own took 0.1 to 1 s in the same worker. The takeover afte
 | **Also answer requests for urgent work with that rank** | A full worker asks for nothing else for seconds, so a quarter of the segments still became urgent without it. An outage gets 2,048 such repairs at most |
 
 The prediction is the one by which workers already [avoid a failing region](repair-tail.md#the-start). It does not see the loss of an owner or of scattered nodes, which the second lease covers.
+
+## Measurements
+
+`storm --nodes 4200 --nodes-per-process 100 --production-settings --shards 128 --workers 2 --worker-cores 0.6 --segments 50000 --set repair.urgent_threshold=42`, without traffic, ran on 6 cores
+of a loaded machine. The threshold of 42 gives 104 urgent segments instead of about 6. Each run started from one copy of the preloaded cluster, had the mechanisms switched in one traced build, and ended
+about 17 s after the detection, without its checks. The last node was marked after 5.7 to 6.2 s. Cells are the seconds until no segment was urgent.
+
+| Workers | Neither | Second lease and commit queue | Also the prediction |
+|---|---|---|---|
+| With a resident heap, alternating | 11.0, 9.2, 11.9 | 10.6, 8.3, 7.2 | No segment became urgent, 3 of 3 |
+| Still touching their heap, at a quarter of a core | 11.4, 9.0 | 11.1, 14.7 | 7.8, 11.2 |
+| Earlier builds, one run each | 13.3 | 7.7 | None urgent, without the last option above |
+
+- **The second lease alone is no reliable gain on saturated cores.** Its segments usually took 0.7 to 1.9 s, but in the slow runs every call to a coordinator, or every step in the worker, took over a second.
+  Go's scheduler has no priorities. A loss that is not regional gets only this.
+- The repairs in the first 12 s were 10,800 to 16,800 without the prediction and 6,700 to 11,400 with it, and after 15 s 10,800 to 20,700 and 13,200 to 17,100. Commits come in bursts of a batch, so these
+  runs neither show nor exclude a cost. By calculation, a segment in a small batch costs the nodes 17 ms, so 500 cost under 1% of a million in large ones.
+- With traffic and a core for each worker, one run without the last option took 6.5 s, and one with it had no urgent segment.
+
+**The full fleet** took 11.9 s at 8ce72b3c and **6.1 s** at 7667c9b6, one run each, with 461 and 567 endangered segments. The second also had calmer hosts, and faster workers and coordinators.
+
+**Liveness.** In the first of those runs the control leader marked nodes every 0.3 to 1 s, instead of every 0.2 s. Each evaluation took the audits' mutex before its proposal. It now does so only for a disqualification.
+
+**The start of the bulk** was not changed. In that first run it waited for [the background rate](background-rate.md), which stayed below 30 cores for 4 s.

@@ -51,6 +51,8 @@ func (service *Service) CommitResults(
 	if leaseID := request.Lease.GetLeaseId(); service.isLeaseSuperseded(leaseID) {
 		return nil, fmt.Errorf("lease %d is from another cluster incarnation: %w", leaseID, rpcerror.ErrInvalidArgument)
 	}
+	endCommit := repairQueue.BeginCommit(queue.LeaseID(request.Lease.GetLeaseId()))
+	defer endCommit()
 	response := &repairpb.CommitResultsResponse{}
 	for start := 0; start < len(segmentIDs); start += segmentsPerEntry {
 		end := min(start+segmentsPerEntry, len(segmentIDs))

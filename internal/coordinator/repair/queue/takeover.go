@@ -63,7 +63,8 @@ func (queue *Queue) AgeLeases(elapsed time.Duration, rules AgingRules, now time.
 	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
 		leased := &queue.arena.entries[index]
 		held := queue.leases[leased.lease]
-		if held.isThrottled(rules.BandwidthLimit, now) {
+		waitsForShard := held.commitCount > 0 && rules.Policy.GetRankPriority(leased.rank) != ranking.PriorityUrgent
+		if waitsForShard || held.isThrottled(rules.BandwidthLimit, now) {
 			continue
 		}
 		leased.leaseAge += rules.scaleElapsed(leased, elapsed, urgentCount)
@@ -72,6 +73,23 @@ func (queue *Queue) AgeLeases(elapsed time.Duration, rules AgingRules, now time.
 		}
 	}
 	return highestAges
+}
+
+// BeginCommit states that results of lease id wait in this shard until endCommit is called. The lease does not age
+// meanwhile, because the results of a takeover would wait behind them. An urgent segment does, since its commit has priority.
+func (queue *Queue) BeginCommit(id LeaseID) (endCommit func()) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	held := queue.leases[id]
+	if held == nil {
+		return func() {}
+	}
+	held.commitCount++
+	return func() {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		held.commitCount--
+	}
 }
 
 // SetUnthrottled records whether the worker of lease id has no transfer that waits for the bandwidth limit.

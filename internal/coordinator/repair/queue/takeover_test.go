@@ -67,6 +67,23 @@ func TestOnlyCheapRepairsAreTakenOverEarlyAndOnlyTwice(t *testing.T) {
 	}
 }
 
+func TestOnlyUrgentRepairsAreTakenOverWhileTheirLeaseCommits(t *testing.T) {
+	rules := AgingRules{IsInTail: true}
+	for rank, expectedSeconds := range map[ranking.Rank]int{45: 0, 35: 1} {
+		queue := New(100, origin)
+		queue.Offer(newItem(0, rank))
+		queue.Lease(1, allRepairs, origin)
+		endCommit := queue.BeginCommit(1)
+		if seconds := countSecondsUntilTakeover(queue, 2, rules); seconds != expectedSeconds {
+			t.Errorf("rank %d is taken over after %d s of a commit, expected %d", rank, seconds, expectedSeconds)
+		}
+		endCommit()
+		if countSecondsUntilTakeover(queue, 3, rules) == 0 {
+			t.Errorf("rank %d is not taken over after the commit", rank)
+		}
+	}
+}
+
 func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
 	for name, test := range map[string]struct {
 		rank            ranking.Rank
