@@ -101,6 +101,9 @@ only that of the demand, and adopted it. A congestion now ends wherever the link
 | Grants; those at a rate below the initial one | 66,600; 20,500 | 44,600; 2,800 |
 | Marks | 52,400 | 35,700 |
 
+In such a fleet each worker also sends a node only one call in several seconds. No flow then had the two samples that the rate needed, and responses queued at the initial 256 KiB/s for up to 1.4 s.
+A flow's first acknowledgment now raises the initial rate to that at which its frame would have taken the whole round trip. [A worker's cost](worker-cost.md#measurements) has the gain.
+
 On loopback with 32 MiB segments, 40 segments took 13,100 grants, 7,000 pauses and 5,500 marks. A grant is at most one write, so links above 16 MB/s paused every 2 or 3 ms. They now send the whole quantum.
 
 | Attempt | Result |

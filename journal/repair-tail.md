@@ -1,7 +1,7 @@
 # The tail and the start of a storm
 
 **Decision.** The scheduler divides the injured segments among the workers by their measured rates. A saturated worker leases only a second beyond the setup of
-its next batch, and releases what it would finish long after the others. In the tail, idle workers take over small repairs without the holder's help.
+its next batch and [the writes of its last](worker-cost.md), and releases what it would finish long after the others. In the tail, idle workers take over small repairs without the holder's help.
 
 ## Problem
 
