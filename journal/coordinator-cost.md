@@ -419,6 +419,10 @@ Later changes were taken from these profiles, and not timed:
 | Traffic reports find their nodes in that table | 0.8% |
 | A service report finds its reporter once, and the circuit breaker keeps its results in an array | About 0.1 cores of the control leader |
 
+**The next run of the fleet,** at 7667c9b6 on calmer hosts, had mean latencies of 5 ms before the loss and mostly 12 to 25 ms at 55,000 to 80,000 commits a second. After the kill, the new control leader
+was saturated, and admitted only 73 commits a second, which then took 1.4 s each. Each [waited for a processor](#repair-commits) from its own turn on, so every late wake-up lowered the promised minimum rate. A timeout now counts from
+the previous one, and the minimum is 1,250 segments a second for each processor, since they have become cheaper. That change has run in virtual time and in the tests only.
+
 **Not built.** A longer batch interval for clusters with many peers would save about a quarter of Raft's packets at 5 ms, by calculation, but the fleet's coordinators had idle cores, so it would only add latency.
 A read need not wait for the apply of committed repairs, but by calculation only 3% of the reads meet one.
 

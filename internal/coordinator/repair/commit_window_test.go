@@ -35,22 +35,46 @@ func TestFullCommitWindowAdmitsAfterACommitEnds(t *testing.T) {
 }
 
 func TestSaturatedProcessKeepsAMinimumCommitRate(t *testing.T) {
+	for _, wakeUpDelay := range []time.Duration{0, 5 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			window := newCommitWindow()
+			window.waitForProcessor = func(timeout time.Duration) {
+				if timeout > 0 {
+					time.Sleep(timeout + wakeUpDelay)
+				}
+			}
+			time.Sleep(time.Minute) // An idle period earns no credit.
+			startedAt := time.Now()
+			for range 10 * window.processorCount {
+				go func() {
+					if leave, err := window.admitSegments(t.Context(), 125, false); err == nil {
+						leave()
+					}
+				}()
+			}
+			synctest.Wait()
+			_, err := window.admitSegments(t.Context(), 0, false)
+			testcheck.RequireNoError(t, err)
+			duration := time.Since(startedAt).Round(time.Millisecond)
+			if duration < time.Second || duration > time.Second+wakeUpDelay {
+				t.Errorf("1,250 segments for each processor took %s with wake-ups %s late, expected 1s", duration, wakeUpDelay)
+			}
+		})
+	}
+}
+
+func TestCommitsOfAnIdleProcessDelayNoLaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		window := newCommitWindow()
-		window.waitForProcessor = time.Sleep
-		startedAt := time.Now()
-		for range 10 * window.processorCount {
-			go func() {
-				if leave, err := window.admitSegments(t.Context(), 100, false); err == nil {
-					leave()
-				}
-			}()
+		var timeouts []time.Duration
+		window.waitForProcessor = func(timeout time.Duration) { timeouts = append(timeouts, timeout) }
+		for range 3 {
+			leave, err := window.admitSegments(t.Context(), 100, false)
+			testcheck.RequireNoError(t, err)
+			leave()
 		}
-		time.Sleep(time.Nanosecond)
-		_, err := window.admitSegments(t.Context(), 0, false)
-		testcheck.RequireNoError(t, err)
-		if duration := time.Since(startedAt).Round(time.Millisecond); duration != time.Second {
-			t.Errorf("1,000 segments for each processor took %s, expected 1s", duration)
+		if timeouts[2] != timeouts[0] {
+			t.Errorf("the timeouts are %v, expected equal ones", timeouts)
 		}
 	})
 }
