@@ -2,8 +2,7 @@
 
 **Decision.** Gateways and workers open their node connections in advance, a saturated gateway [refuses requests](overload.md), and the
 verifier retries online nodes. A node without samples is assumed to be as near as the typical one.
-[The latest full-size run](#the-full-size-at-835e103) **passed its verification and missed both speed targets**: 74.3 s against 45, and a p99 of
-8.3 s against 250 ms. Its causes are not fixed. The sections before [the rehearsals](#rehearsals-after-the-redesign) predate the
+[The latest runs](fleet-time.md) have their own entry. The sections before [the rehearsals](#rehearsals-after-the-redesign) predate the
 [transfer scheduler](transfer-scheduler.md).
 
 ## Problem
@@ -321,7 +320,7 @@ as soon as a sent read is overdue gave 94 to 129 ms in the second comparison. Th
 
 ## The full size at 835e103
 
-One run on 1,000 machines with 1,423 cores. [The manual](../docs/fleet-benchmark.md#results) has its figures. The 20,000 nodes joined in under 20 s,
+One run on 1,000 machines with 1,423 cores. The 20,000 nodes joined in under 20 s,
 and 1,088,000 segments were preloaded in 2 minutes without a retry. The cheaters were suspended within 50 s, and the audit-only nodes were
 unserving after 160 to 190 s. All 92 million listed pieces of healthy nodes verified; the 212 missing ones were on cheaters.
 
@@ -411,7 +410,7 @@ Less time was stolen than in the first run, so the gain of each change is not se
 pieces between twice as many calls, so the half cannot tell.
 
 No more than 500 machines were available, so the nodes ran on 219 machines of four cores, with 23 pinned to each core: 344 machines with the same 1,423 cores. Their tunnels and kernels can
-use any of the four, so this does not answer the question for machines of one core. [The manual](../docs/fleet-benchmark.md#results) has the figures of the one run, at bda89f37.
+use any of the four, so this does not answer the question for machines of one core. The one run was at bda89f37.
 
 | | 835e103, on 1,000 machines | bda89f37, on 344 |
 |---|---|---|
@@ -474,8 +473,23 @@ The procedure was faulty. The commands started 25 s after the time that had been
 
 The tail was gone, and the workers had spare time. Repair yielded to customers, whose median latency was twice that of the earlier run. One run cannot separate the stolen time from the missing baseline.
 
-### Open
+### The figures of those runs
 
-1. No run has met both targets. The next needs a loss that waits for the observer's "Ready", instead of a time that is set beforehand.
-2. When the hosts are quiet, the workers' machines limit the rate. Their process has about 1.7 of 4 cores. The test network's tunnel, the kernel and steal take the rest.
-3. A coordinator can [give up shards](fitness-to-lead.md#a-limit-for-slower-coordinators) during a repair, which discards their queues. Its cost was not measured.
+| | Full size | Full size | Full size | Half the load and cores |
+|---|---|---|---|---|
+| Commit | fa84df88, before a fix for stalled workers | 8fda35be | 78ba3378 | ee4d3854 |
+| Injured segments | 997,834 | about a million | over 941,000 | 511,200 |
+| **Safe after detection** | **44.7 s**; 99% after 28.9 s | **29.3 s** | **39.9 s** | **28.6 s** |
+| No segment below 41 | 13.9 s | not recorded | not recorded | 13.3 s |
+| Customer p99 before the loss | 256 ms | not recorded | not recorded | 132 ms |
+| **Customer p99, worst 10 s after it** | **295 ms** | not recorded | **522 ms** | **198 ms** |
+| Failed requests | 0 | not recorded | 0 | 0 |
+| Keys lost or wrong | not checked | not checked | 0 of 1,252,791 | 0 of 651,875 |
+| Sampled segments below the threshold | not checked | 0 of 5,718 | 0 of 7,455 | not checked |
+| Nodes found that drop pieces; that serve only audits | 4 of 4; not checked | 4 of 4; 4 of 4 | 4 of 4; 0 of 4, checked too early | not checked |
+| Time that its host withheld from the median coordinator | 3 to 7% | not recorded | 17 to 21% | |
+
+The full size had 20,156 nodes on 219 machines of 4 cores, 12 coordinators of 8 cores with 5 replicas, and 80 gateways and 32 workers of 4 cores. Customers sent 16,000 requests
+a second, and 3,036 nodes were cut off. The half had as many nodes, and half of the rest.
+
+[Later runs](fleet-time.md) have an unattended procedure, and a table of where the time goes.
