@@ -72,7 +72,7 @@ func TestSplitResponseGivesEachRangeABufferOfItsSize(t *testing.T) {
 func TestMalformedSplitResponseIsAProtocolError(t *testing.T) {
 	message, _, items := encodeRandomResults(100, 0, 200)
 	malformedMessages := [][]byte{append(slices.Clone(message), 0), slices.Concat(message, message)}
-	for size := range len(message) {
+	for size := range message {
 		malformedMessages = append(malformedMessages, message[:size])
 	}
 	for _, malformed := range malformedMessages {
