@@ -423,6 +423,9 @@ Later changes were taken from these profiles, and not timed:
 was saturated, and admitted only 73 commits a second, which then took 1.4 s each. Each [waited for a processor](#repair-commits) from its own turn on, so every late wake-up lowered the promised minimum rate. A timeout now counts from
 the previous one, and the minimum is 1,250 segments a second for each processor, since they have become cheaper. That change has run in virtual time and in the tests only.
 
+Overlapping rounds send more queries when rounds are slow, which could lower the capacity for listings. Three pairs of saturated runs on shared cores did not decide that: identical ones differed by a factor of five.
+Nor did two pairs of `nimbara-lab listing` there, of which one run with these changes had a goodput of 1%, at a capacity that its five cores for gateways and clients probably could not exceed 2.5 times.
+
 **Not built.** A longer batch interval for clusters with many peers would save about a quarter of Raft's packets at 5 ms, by calculation, but the fleet's coordinators had idle cores, so it would only add latency.
 A read need not wait for the apply of committed repairs, but by calculation only 3% of the reads meet one.
 
