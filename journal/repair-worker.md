@@ -292,6 +292,46 @@ can reach 1.6. In a traced run, the reads took 1.4 times the bound, and the last
 
 The bound omits the links' outages and the last writes, which take about 2 s.
 
+### The last writes
+
+A model ran the real worker, protocol and pacing in virtual time, with the links and the customers of that storm. Its reads ended at 1.26 times the holders' bound, and the last write 2.8 s later. A piece takes 1 to 2 s on the
+slowest downlinks, and two or three waited for each. That is too short for a straggler, and for the 3 s after which a queued piece moves.
+
+Now, once no job is left, a large piece that is predicted to need 700 ms more goes to a peer of its target that needs under half of that. A write in progress continues within the budget of duplicates. The balancer
+records the exchange, and none is made beyond its deficit of 32 MiB. So the slow node gets the piece back in a later repair, unless the worker restarts first.
+
+| Virtual time, mean of 10 seeds: before; after | Time over the holders' bound | Seconds after the last read | Share of the slowest sixth | Link bytes over useful ones |
+|---|---|---|---|---|
+| `random` | 1.78; **1.42** | 2.8; 0.8 | 0.86; 0.72 | 1.045; 1.041 |
+| `random`, with a mean delay of 25 ms for the worker's packets | 2.13; 1.81 | | 0.83; 0.71 | 1.056; 1.055 |
+| `home` | 1.46; 1.36 | | 0.91; 0.86 | 1.13; 1.13 |
+| `slow` | 1.21; 1.21 | | 0.98; 1.04 | 1.08; 1.08 |
+
+These real runs of `random` had `--calm 15s`. The three of each round ran at the same time, on separate cores of an idle EPYC.
+
+| | ad2f78fe, 6 cores | 12b6b497, 6 cores | 12b6b497, 16 cores |
+|---|---|---|---|
+| Time over the holders' bound | 2.24, 1.95, 2.14 | 1.98, 2.11, 2.06 | 1.58, 1.50, 1.63 |
+| Seconds until finished | 10.8, 8.5, 9.8 | 9.2, 9.0, 9.4 | 8.1, 7.6, 7.7 |
+| Customers' read p50 over calm | 3.6, 3.9, 3.7 | 2.2, 2.5, 2.1 | 1.7, 1.6, 1.6 |
+| Share of the slowest sixth | 0.80, 0.79, 0.85 | 0.72, 0.65, 0.72 | 0.63, 0.64, 0.58 |
+| Honest nodes contained | 1, 0, 0 | 0, 0, 0 | 1, 1, 1 |
+
+On 16 cores with `--calm 8s`, one run each of ad2f78fe and of the code before the change took 1.94 and 1.80 times the bound, with one contained node and none. The contained nodes were not traced. These links fail
+for up to 6 s, and a local cluster's `audit.timeout` is 4 s. One run each of `slow` and `home` on 16 cores met their targets, with no contained node: a read p50 of 1.43 at 1.26 times the links' time, and a read p95 of 1.44 with 35.5 s to safe.
+
+**The target of 1.3 is missed, and with 6 cores so is 1.9.** Without a free core, the worker and the emulator read late, and the nodes' pacers take that for a queue. In the model, such delays lower the use of a busy link from 0.9 to 0.7,
+which presumably was the regression against the unpaced v0.3.0. Without them, the reads still take 1.26 times a bound that has no round trips, outages or customers.
+
+| Tried in virtual time, and not kept | Time over the bound |
+|---|---|
+| Hedging from 400 ms, or while three jobs are left | 1.40 and 1.42, with shares of 0.65 and 0.62 |
+| A first window of 200 KiB; moving a queued read for a gain of 5%; duplicating a read for a speedup of 1.3; no preference for needed roots | 1.40 to 1.42, against 1.42 and 1.44 for the unchanged code |
+| With delays of 25 ms: a faster growth of the pacer's rate after a deep decrease | 1.80 against 1.81 |
+| With delays of 20 ms: twice the pacer's margin for jitter, or a longer congestion before a decrease | 1.70 and 1.69 against 1.76, but the customers' read p50 rose from 2.5 to 2.9 times |
+
+Acknowledging with the kernel's receive time would remove the worker's part of those delays. It was not built.
+
 ## The order of urgent jobs
 
 Link queues served urgent jobs by age, so [a new one waited for 61 s](scenario-checks.md#time-until-urgent-work-starts) whatever its health.
@@ -388,6 +428,6 @@ and background repairs each get at most a quarter of the memory.
 
 A **target** is a node that receives a new piece. Placement selects targets without regard to their speed.
 If a target is busy, a piece of 128 KiB or more goes to an idle node of the same region and state instead. The busy node later gets a
-piece that was meant for that one. A slow node therefore gets its full share, unless it falls 32 MiB behind.
+piece that was meant for that one. A slow node therefore gets its full share, unless it falls 32 MiB behind. [The last pieces of a repair](#the-last-writes) are exchanged in the same way.
 
 Smaller pieces go to a random subset of at least 96 nodes for each batch, so that many share one call and one sync.

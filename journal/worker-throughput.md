@@ -1,7 +1,8 @@
 # What limits a worker's rate
 
 **Decision.** Large writes may borrow the memory of waiting pieces, and the balancer ignores short queues. A large batch of small segments is stored and committed in
-runs of about 1,500, while the next batch is read. A rebuild hashes each node of the segment tree once, and prefers the holders whose roots it needs.
+runs of about 1,500, while the next batch is read. A rebuild hashes each node of the segment tree once, and prefers the holders whose roots it needs. The ranges
+that a large repair reads and rebuilds share one size class of buffers.
 
 ## Large segments
 
@@ -125,6 +126,42 @@ scheduling rose by under 0.1.
 | `splice` in the emulator | 0.24 of the emulator's | Every chunk in transit would need a pipe |
 
 Even the first and the third together would leave an estimated 2.7 on the EPYC.
+
+### The collector and the limit on leases
+
+**The machine was not the limit**, although the sections above infer that. `perf` on the benchmark's EPYC showed 9 to 12 of its 32 cores idle throughout the repair. The worker used 7 or 8, the nodes 9 and the emulator 5.
+A trace of each job, each call and the worker's memory found two causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The heap stood at its limit. A response of one to eight ranges had one of many size classes, and none was that of the rebuilt ranges, so each class kept its own peak of idle buffers | 19 collections in 9 s. Each traced one took 115 ms, during which goroutines waited in assists, also with mutexes held. With `GOMEMLIMIT=8GiB` the rate rose from 1,788 to 2,076 MB/s, and the CPU-seconds per GB fell from 3.0 to 2.6, at a peak of 3.6 GiB | Each range is received into a buffer of its own, which a rebuilt range then reuses. 3 collections remain |
+| A [saturated worker](repair-tail.md) leased only one second of work, and counted rebuilt segments, whose slowest write takes longer than that. v0.3.0 has no such limit | Doubling the budget gained nothing (2,063 MB/s): 800 of its 2,816 MiB were granted, and no job waited. On a contended host, the limit held for 30 to 100% of most seconds | Rebuilt large segments do not count. The limit then never held |
+
+[Hedging the last writes](repair-worker.md#the-last-writes) shortens a sixth of this storm by 7% in virtual time. The second change was not timed by itself, because the host was contended during that comparison.
+These runs alternated on 32 idle cores, with the same `nimbara-lab`, and passed their verification:
+
+| | ad2f78fe | 12b6b497 | Target |
+|---|---|---|---|
+| Useful MB/s | 1,832, 1,762, 1,742 | 2,237, 2,186, 2,360 | 2,500: **missed** |
+| Worker's CPU-seconds per GB | 3.33, 3.34, 3.42 | 2.57, 2.73, 2.60 | 2.0: **missed** |
+| Worker's peak, MiB | 2,394, 2,386, 2,394 | 2,304, 2,353, 2,307 | 2,560: met |
+| Share of the slowest sixth | 0.86, 0.89, 0.90 | 0.71, 0.75, 0.68 | 0.8: **missed** |
+
+The last rate is derived from the run's `time_over_links`, because its line was truncated. Before the changes, two traced runs moved 1,799 and 1,788 MB/s, with shares of 0.80 and 0.91.
+
+**The share fell.** With `--calm 5s` the repair coincides with the fleet's vetting: in a traced run, 946 nodes were unvetted at its start and 147 at its end. The first vetted nodes are drawn for most pieces, which
+a slow link cannot carry, and a shorter repair leaves it less time. One run with `--calm 20s` had a share of 0.89 at 2,282 MB/s. In virtual time, hedging costs 0.05 of the share, and a fifth less time costs 0.09.
+
+**What remains.** The same storm takes 4.5 s in virtual time, and 7.3 to 7.9 s on that machine. There, 100 to 500 goroutines of the worker are runnable while it gets 7 cores, and a rebuild of 46 ms lasts 100 to 140.
+The kernel's autogroups give its 32 threads together the weight of one node, which is the probable cause; the harness is unchanged. Of its 2.6 CPU-seconds per GB, 1.3 are hashing, coding and AES-GCM, 0.7 system calls and 0.2 copies.
+
+| Tried or considered | Result |
+|---|---|
+| A free queue of 700 ms, or three times the cost of a surplus | The share rose from 0.77 to 0.78 in virtual time |
+| 1,024 transfers from the start instead of 64 | The first second's reads waited as long, on a contended host |
+| One arena for all large buffers | Not built. One pending piece would pin a whole slab |
+| `SO_RCVLOWAT` for the rest of a frame | Not built. The emulator already delivers half a frame at once, so this benchmark cannot show its gain |
+| The gateway's CPU time for a GET of 32 MiB, which uses the new buffers too | 96, 106 and 108 ms against 96, 109 and 109 at 8ce72b3c, on a loaded Xeon |
 
 ## Pieces that are coded only for their roots
 
