@@ -307,7 +307,7 @@ records the exchange, and none is made beyond its deficit of 32 MiB. So the slow
 | `home` | 1.46; 1.36 | | 0.91; 0.86 | 1.13; 1.13 |
 | `slow` | 1.21; 1.21 | | 0.98; 1.04 | 1.08; 1.08 |
 
-These real runs of `random` had `--calm 15s`. The three of each round ran at the same time, on separate cores of an idle EPYC.
+The model's builds before and after also differ in some changes for small segments. These real runs of `random` had `--calm 15s`. The three of each round ran at the same time, on separate cores of an idle EPYC.
 
 | | ad2f78fe, 6 cores | 12b6b497, 6 cores | 12b6b497, 16 cores |
 |---|---|---|---|

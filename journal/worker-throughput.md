@@ -150,7 +150,7 @@ These runs alternated on 32 idle cores, with the same `nimbara-lab`, and passed 
 The last rate is derived from the run's `time_over_links`, because its line was truncated. Before the changes, two traced runs moved 1,799 and 1,788 MB/s, with shares of 0.80 and 0.91.
 
 **The share fell.** With `--calm 5s` the repair coincides with the fleet's vetting: in a traced run, 946 nodes were unvetted at its start and 147 at its end. The first vetted nodes are drawn for most pieces, which
-a slow link cannot carry, and a shorter repair leaves it less time. One run with `--calm 20s` had a share of 0.89 at 2,282 MB/s. In virtual time, hedging costs 0.05 of the share, and a fifth less time costs 0.09.
+a slow link cannot carry, and a shorter repair leaves it less time. One run with `--calm 20s` had a share of 0.89 at 2,282 MB/s. In virtual time, hedging costs 0.05 of the share, and a seventh less time costs 0.09.
 
 **What remains.** The same storm takes 4.5 s in virtual time, and 7.3 to 7.9 s on that machine. There, 100 to 500 goroutines of the worker are runnable while it gets 7 cores, and a rebuild of 46 ms lasts 100 to 140.
 The kernel's autogroups give its 32 threads together the weight of one node, which is the probable cause; the harness is unchanged. Of its 2.6 CPU-seconds per GB, 1.3 are hashing, coding and AES-GCM, 0.7 system calls and 0.2 copies.
