@@ -43,15 +43,24 @@ about 17 s after the detection, without its checks. The last node was marked aft
 
 | Workers | Neither | Second lease and commit queue | Also the prediction |
 |---|---|---|---|
-| With a resident heap, alternating | 11.0, 9.2, 11.9 | 10.6, 8.3, 7.2 | No segment became urgent, 3 of 3 |
+| With a resident heap, alternating | 11.0, 9.2, 11.9 | 10.6, 8.3, 12.0 | No segment became urgent, 3 of 3 |
 | Still touching their heap, at a quarter of a core | 11.4, 9.0 | 11.1, 14.7 | 7.8, 11.2 |
 | Earlier builds, one run each | 13.3 | 7.7 | None urgent, without the last option above |
 
-- **The second lease alone is no reliable gain on saturated cores.** Its segments usually took 0.7 to 1.9 s, but in the slow runs every call to a coordinator, or every step in the worker, took over a second.
+- **The second lease alone is no reliable gain on saturated cores.** Its segments had medians of 0.7 to 1.9 s with a resident heap, but in the slow runs every call to a coordinator, or every step in the worker, took over a second.
   Go's scheduler has no priorities. A loss that is not regional gets only this.
-- The repairs in the first 12 s were 10,800 to 16,800 without the prediction and 6,700 to 11,400 with it, and after 15 s 10,800 to 20,700 and 13,200 to 17,100. Commits come in bursts of a batch, so these
-  runs neither show nor exclude a cost. By calculation, a segment in a small batch costs the nodes 17 ms, so 500 cost under 1% of a million in large ones.
+- By calculation, a segment in a small batch costs the nodes 17 ms, so 500 cost under 1% of a million in large ones.
 - With traffic and a core for each worker, one run without the last option took 6.5 s, and one with it had no urgent segment.
+
+Five alternating pairs ran to the end, with a core for each worker. The machine's load average was up to 90 in the first three, and their 6 cores were full.
+
+| | Neither | Both |
+|---|---|---|
+| Until none is urgent, s | 9.2, 11.9, 18.6, 13.6, 8.8 | No report had one. The trace has one segment in one run, for 0.3 s |
+| Safe, s | 21.4, 21.5, 24.7, 23.3, 18.6 | 17.4, **29.3**, **33.0**, 21.5, 18.6 |
+| Bytes moved, MB | 2,623 to 2,626 | 2,623 to 2,630 |
+
+The medians of the time to safe are equal, but the noise could hide a cost.
 
 **The full fleet** took 11.9 s at 8ce72b3c and **6.1 s** at 7667c9b6, one run each, with 461 and 567 endangered segments. The second also had calmer hosts, and faster workers and coordinators.
 
