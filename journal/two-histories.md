@@ -89,8 +89,8 @@ The lease counted the present nodes, so [retirements and joins](bugs/followup-3-
 | Option | Result, by reasoning |
 |---|---|
 | Refuse joins and retirements without a lease | A fleet that has lost three quarters of its nodes cannot be refilled |
-| A flag on each node | Exact also for a reinstated node, but rewrites every record at the upgrade |
-| One record of the last alias and the count, which the leader updates only under the lease of the previous record | Chosen. An operator's command replaces it without a lease |
+| A flag on each node | Rewrites every record at the upgrade |
+| One record of the last alias, the count and a bitmap of the departed nodes, which the leader updates only under the lease of the previous record | Chosen. An operator's command replaces it without a lease |
 | Count a retired node for `gc.trash_retention` | A fleet that shrinks by three quarters in a week, by ordinary exits, would stop |
 
 The first version [stopped a new cluster](bugs/points-2-stopped-first-node-refuses-all-customers.md) whose first node had left. A record of under 35 nodes now
@@ -103,7 +103,7 @@ The lease uses `CLOCK_BOOTTIME`, so it ends while a machine is suspended. That i
 Sizes hide a replacement. On separate processes the old side replaced its 42 nodes in three steps. The replaced ones followed the restore, the unlock succeeded, and the old side
 acknowledged a write. This journal had called that inherent, short of a bound on the rate of churn. But each change needs a lease quorum, which includes a later follower.
 
-Heartbeat replies now state the number of joins plus departures, and nodes save it. The leader changes the record only after a lease quorum of the previous one has reported that number.
+Heartbeat replies now state the number of joins, departures and reinstatements, and nodes save it. The leader changes the record only after a lease quorum of the previous one has reported that number.
 The unlock looks for a number up to which no mix of joins and departures gives a quorum, without the followers that report at most that number. The old side then has no later record either.
 A node that reports too much counts like one that does not follow, so no rule for outliers is needed. `TestNoLostHistoryHasALeaseAfterAnAcceptedUnlock` checks that against a model.
 
@@ -118,11 +118,28 @@ A node that reports too much counts like one that does not follow, so no rule fo
 The cost is that a change counts after up to two heartbeat intervals and 1 s, instead of 0.2 s. If the earlier nodes lose their quorum in that time, the fleet needs a recount.
 `dev up` waits until seven eighths of its nodes count. A node syncs its session once for every 1.6% to 3% of the fleet that joins or leaves.
 
+## The fleet of the backup
+
+The first version derived the number of changes and the backup's fleet from the present facts. A [reinstatement](bugs/latest-1-reinstatement-hides-replaced-fleet.md) lowered the first, and a
+[retirement under the lock](bugs/latest-2-retirement-under-lock-permits-unlock.md) changed the second. The control group now stores the number of reinstatements, and a baseline from the start of the lock.
+
+| Option | Result, by reasoning |
+|---|---|
+| Refuse `node retire` under the lock | Leaves reinstatements, exits, recounts and settings, and the manual says to repeat the lost commands before the unlock |
+| Use only the lease's record of the backup | Refuses the restore of a backup from just after many joins |
+| **Store the nodes, the lease's record, the number of changes and `node.offline_timeout`** | Chosen |
+
+By reasoning, and without a test, the baseline is inexact in three cases:
+
+- An override during an upgrade has none until the control group reaches feature version 5.
+- The backup is of a locked cluster after a recount, and that cluster was unlocked later. The baseline has the earlier record.
+- Nodes were reinstated and retired again while the successor of the backup's record waited for its quorum, and the old side reinstates them once more.
+
 ## A backup with under 35 nodes
 
 Such a record changes without a lease, so its nodes prove nothing, and the restored cluster receives the same messages whether or not the old one runs. The unlock still succeeded, and now needs
 `--old-coordinators-stopped`. That was rejected earlier as a new name for the assumption. But the operator can know the fact and was not asked, and such a backup has no object with content.
-The record does not change under the access lock, so the unlock sees that of the backup. Binding a small fleet once it has a backup was rejected, because it brings back
+The unlock sees the record of the backup. Binding a small fleet once it has a backup was rejected, because it brings back
 [points-2](bugs/points-2-stopped-first-node-refuses-all-customers.md) for everyone who starts the backup before the nodes.
 
 In what remains, no upgraded program can tell the two sides apart:

@@ -8,6 +8,7 @@ package adminpb
 
 import (
 	controlpb "github.com/nimbara/nimbara/proto/controlpb"
+	restorepb "github.com/nimbara/nimbara/proto/restorepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -276,8 +277,10 @@ type ListNodesResponse struct {
 	IsFleetLeaseExpired bool `protobuf:"varint,6,opt,name=is_fleet_lease_expired,json=isFleetLeaseExpired,proto3" json:"is_fleet_lease_expired,omitempty"`
 	// The highest alias that counts for the fleet lease. It is absent from a coordinator of v0.4.0.
 	LastLeaseAlias *uint32 `protobuf:"varint,7,opt,name=last_lease_alias,json=lastLeaseAlias,proto3,oneof" json:"last_lease_alias,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set under the access lock, except by a coordinator of v0.4.0.
+	FleetBaseline *restorepb.FleetBaseline `protobuf:"bytes,8,opt,name=fleet_baseline,json=fleetBaseline,proto3" json:"fleet_baseline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -357,6 +360,13 @@ func (x *ListNodesResponse) GetLastLeaseAlias() uint32 {
 		return *x.LastLeaseAlias
 	}
 	return 0
+}
+
+func (x *ListNodesResponse) GetFleetBaseline() *restorepb.FleetBaseline {
+	if x != nil {
+		return x.FleetBaseline
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -917,7 +927,7 @@ var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13adminpb/admin.proto\x12\x10nimbara.admin.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\"u\n" +
+	"\x13adminpb/admin.proto\x12\x10nimbara.admin.v1\x1a\x18controlpb/commands.proto\x1a\x17controlpb/records.proto\x1a\x1brestorepb/incarnation.proto\"u\n" +
 	"\x15ExecuteCommandRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12=\n" +
@@ -935,7 +945,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x0eOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
-	"\x10ListNodesRequest\"\xfb\x02\n" +
+	"\x10ListNodesRequest\"\xc5\x03\n" +
 	"\x11ListNodesResponse\x122\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1c.nimbara.admin.v1.NodeStatusR\x05nodes\x124\n" +
 	"\aregions\x18\x02 \x03(\v2\x1a.nimbara.control.v1.RegionR\aregions\x12!\n" +
@@ -943,7 +953,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\fcontrol_time\x18\x04 \x01(\x03R\vcontrolTime\x12*\n" +
 	"\x0efleet_revision\x18\x05 \x01(\x06H\x00R\rfleetRevision\x88\x01\x01\x123\n" +
 	"\x16is_fleet_lease_expired\x18\x06 \x01(\bR\x13isFleetLeaseExpired\x12-\n" +
-	"\x10last_lease_alias\x18\a \x01(\rH\x01R\x0elastLeaseAlias\x88\x01\x01B\x11\n" +
+	"\x10last_lease_alias\x18\a \x01(\rH\x01R\x0elastLeaseAlias\x88\x01\x01\x12H\n" +
+	"\x0efleet_baseline\x18\b \x01(\v2!.nimbara.restore.v1.FleetBaselineR\rfleetBaselineB\x11\n" +
 	"\x0f_fleet_revisionB\x13\n" +
 	"\x11_last_lease_alias\"\xab\x03\n" +
 	"\n" +
@@ -1029,9 +1040,10 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*controlpb.AccessKey)(nil),       // 20: nimbara.control.v1.AccessKey
 	(*controlpb.JoinToken)(nil),       // 21: nimbara.control.v1.JoinToken
 	(*controlpb.Region)(nil),          // 22: nimbara.control.v1.Region
-	(*controlpb.NodeRecord)(nil),      // 23: nimbara.control.v1.NodeRecord
-	(*controlpb.Bucket)(nil),          // 24: nimbara.control.v1.Bucket
-	(*controlpb.RegionRule)(nil),      // 25: nimbara.control.v1.RegionRule
+	(*restorepb.FleetBaseline)(nil),   // 23: nimbara.restore.v1.FleetBaseline
+	(*controlpb.NodeRecord)(nil),      // 24: nimbara.control.v1.NodeRecord
+	(*controlpb.Bucket)(nil),          // 25: nimbara.control.v1.Bucket
+	(*controlpb.RegionRule)(nil),      // 26: nimbara.control.v1.RegionRule
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
 	18, // 0: nimbara.admin.v1.ExecuteCommandRequest.command:type_name -> nimbara.control.v1.OperatorCommand
@@ -1041,34 +1053,35 @@ var file_adminpb_admin_proto_depIdxs = []int32{
 	17, // 4: nimbara.admin.v1.GetSettingsResponse.overrides:type_name -> nimbara.admin.v1.GetSettingsResponse.OverridesEntry
 	6,  // 5: nimbara.admin.v1.ListNodesResponse.nodes:type_name -> nimbara.admin.v1.NodeStatus
 	22, // 6: nimbara.admin.v1.ListNodesResponse.regions:type_name -> nimbara.control.v1.Region
-	23, // 7: nimbara.admin.v1.NodeStatus.record:type_name -> nimbara.control.v1.NodeRecord
-	19, // 8: nimbara.admin.v1.ListAccountsResponse.accounts:type_name -> nimbara.control.v1.Account
-	19, // 9: nimbara.admin.v1.GetAccountResponse.account:type_name -> nimbara.control.v1.Account
-	20, // 10: nimbara.admin.v1.GetAccountResponse.keys:type_name -> nimbara.control.v1.AccessKey
-	24, // 11: nimbara.admin.v1.GetAccountResponse.buckets:type_name -> nimbara.control.v1.Bucket
-	21, // 12: nimbara.admin.v1.ListJoinTokensResponse.tokens:type_name -> nimbara.control.v1.JoinToken
-	25, // 13: nimbara.admin.v1.ListRegionRulesResponse.rules:type_name -> nimbara.control.v1.RegionRule
-	0,  // 14: nimbara.admin.v1.Admin.ExecuteCommand:input_type -> nimbara.admin.v1.ExecuteCommandRequest
-	2,  // 15: nimbara.admin.v1.Admin.GetSettings:input_type -> nimbara.admin.v1.GetSettingsRequest
-	4,  // 16: nimbara.admin.v1.Admin.ListNodes:input_type -> nimbara.admin.v1.ListNodesRequest
-	7,  // 17: nimbara.admin.v1.Admin.ListAccounts:input_type -> nimbara.admin.v1.ListAccountsRequest
-	9,  // 18: nimbara.admin.v1.Admin.GetAccount:input_type -> nimbara.admin.v1.GetAccountRequest
-	11, // 19: nimbara.admin.v1.Admin.ListJoinTokens:input_type -> nimbara.admin.v1.ListJoinTokensRequest
-	13, // 20: nimbara.admin.v1.Admin.ListRegionRules:input_type -> nimbara.admin.v1.ListRegionRulesRequest
-	15, // 21: nimbara.admin.v1.Admin.AnnounceAddresses:input_type -> nimbara.admin.v1.AnnounceAddressesRequest
-	1,  // 22: nimbara.admin.v1.Admin.ExecuteCommand:output_type -> nimbara.admin.v1.ExecuteCommandResponse
-	3,  // 23: nimbara.admin.v1.Admin.GetSettings:output_type -> nimbara.admin.v1.GetSettingsResponse
-	5,  // 24: nimbara.admin.v1.Admin.ListNodes:output_type -> nimbara.admin.v1.ListNodesResponse
-	8,  // 25: nimbara.admin.v1.Admin.ListAccounts:output_type -> nimbara.admin.v1.ListAccountsResponse
-	10, // 26: nimbara.admin.v1.Admin.GetAccount:output_type -> nimbara.admin.v1.GetAccountResponse
-	12, // 27: nimbara.admin.v1.Admin.ListJoinTokens:output_type -> nimbara.admin.v1.ListJoinTokensResponse
-	14, // 28: nimbara.admin.v1.Admin.ListRegionRules:output_type -> nimbara.admin.v1.ListRegionRulesResponse
-	16, // 29: nimbara.admin.v1.Admin.AnnounceAddresses:output_type -> nimbara.admin.v1.AnnounceAddressesResponse
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	23, // 7: nimbara.admin.v1.ListNodesResponse.fleet_baseline:type_name -> nimbara.restore.v1.FleetBaseline
+	24, // 8: nimbara.admin.v1.NodeStatus.record:type_name -> nimbara.control.v1.NodeRecord
+	19, // 9: nimbara.admin.v1.ListAccountsResponse.accounts:type_name -> nimbara.control.v1.Account
+	19, // 10: nimbara.admin.v1.GetAccountResponse.account:type_name -> nimbara.control.v1.Account
+	20, // 11: nimbara.admin.v1.GetAccountResponse.keys:type_name -> nimbara.control.v1.AccessKey
+	25, // 12: nimbara.admin.v1.GetAccountResponse.buckets:type_name -> nimbara.control.v1.Bucket
+	21, // 13: nimbara.admin.v1.ListJoinTokensResponse.tokens:type_name -> nimbara.control.v1.JoinToken
+	26, // 14: nimbara.admin.v1.ListRegionRulesResponse.rules:type_name -> nimbara.control.v1.RegionRule
+	0,  // 15: nimbara.admin.v1.Admin.ExecuteCommand:input_type -> nimbara.admin.v1.ExecuteCommandRequest
+	2,  // 16: nimbara.admin.v1.Admin.GetSettings:input_type -> nimbara.admin.v1.GetSettingsRequest
+	4,  // 17: nimbara.admin.v1.Admin.ListNodes:input_type -> nimbara.admin.v1.ListNodesRequest
+	7,  // 18: nimbara.admin.v1.Admin.ListAccounts:input_type -> nimbara.admin.v1.ListAccountsRequest
+	9,  // 19: nimbara.admin.v1.Admin.GetAccount:input_type -> nimbara.admin.v1.GetAccountRequest
+	11, // 20: nimbara.admin.v1.Admin.ListJoinTokens:input_type -> nimbara.admin.v1.ListJoinTokensRequest
+	13, // 21: nimbara.admin.v1.Admin.ListRegionRules:input_type -> nimbara.admin.v1.ListRegionRulesRequest
+	15, // 22: nimbara.admin.v1.Admin.AnnounceAddresses:input_type -> nimbara.admin.v1.AnnounceAddressesRequest
+	1,  // 23: nimbara.admin.v1.Admin.ExecuteCommand:output_type -> nimbara.admin.v1.ExecuteCommandResponse
+	3,  // 24: nimbara.admin.v1.Admin.GetSettings:output_type -> nimbara.admin.v1.GetSettingsResponse
+	5,  // 25: nimbara.admin.v1.Admin.ListNodes:output_type -> nimbara.admin.v1.ListNodesResponse
+	8,  // 26: nimbara.admin.v1.Admin.ListAccounts:output_type -> nimbara.admin.v1.ListAccountsResponse
+	10, // 27: nimbara.admin.v1.Admin.GetAccount:output_type -> nimbara.admin.v1.GetAccountResponse
+	12, // 28: nimbara.admin.v1.Admin.ListJoinTokens:output_type -> nimbara.admin.v1.ListJoinTokensResponse
+	14, // 29: nimbara.admin.v1.Admin.ListRegionRules:output_type -> nimbara.admin.v1.ListRegionRulesResponse
+	16, // 30: nimbara.admin.v1.Admin.AnnounceAddresses:output_type -> nimbara.admin.v1.AnnounceAddressesResponse
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }

@@ -500,9 +500,11 @@ type LeaseFleet struct {
 	// Nodes with a higher alias have joined since, and do not count.
 	LastAlias uint32 `protobuf:"varint,1,opt,name=last_alias,json=lastAlias,proto3" json:"last_alias,omitempty"`
 	// It includes the nodes that have left since.
-	NodeCount     uint32 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeCount uint32 `protobuf:"varint,2,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// Bit alias % 8 of byte alias / 8 is set for each node that had left, and does not count after a reinstatement.
+	DepartedBitmap []byte `protobuf:"bytes,3,opt,name=departed_bitmap,json=departedBitmap,proto3" json:"departed_bitmap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaseFleet) Reset() {
@@ -549,6 +551,86 @@ func (x *LeaseFleet) GetNodeCount() uint32 {
 	return 0
 }
 
+func (x *LeaseFleet) GetDepartedBitmap() []byte {
+	if x != nil {
+		return x.DepartedBitmap
+	}
+	return nil
+}
+
+// FleetBaseline is the fleet at the start of the access lock, which the lost history shares. It exists from feature version 5 on.
+type FleetBaseline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All nodes without a final fact.
+	Nodes *LeaseFleet `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The record of the fleet lease, which may lack the last changes of nodes.
+	Lease *LeaseFleet `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The number of joins, departures and reinstatements.
+	ChangeCount uint32 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// node.offline_timeout in nanoseconds.
+	OfflineTimeout int64 `protobuf:"varint,4,opt,name=offline_timeout,json=offlineTimeout,proto3" json:"offline_timeout,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FleetBaseline) Reset() {
+	*x = FleetBaseline{}
+	mi := &file_restorepb_incarnation_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetBaseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetBaseline) ProtoMessage() {}
+
+func (x *FleetBaseline) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_incarnation_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetBaseline.ProtoReflect.Descriptor instead.
+func (*FleetBaseline) Descriptor() ([]byte, []int) {
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FleetBaseline) GetNodes() *LeaseFleet {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *FleetBaseline) GetLease() *LeaseFleet {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *FleetBaseline) GetChangeCount() uint32 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *FleetBaseline) GetOfflineTimeout() int64 {
+	if x != nil {
+		return x.OfflineTimeout
+	}
+	return 0
+}
+
 // Growth supersedes the disk images of a cluster's only coordinator, which would elect themselves.
 type Growth struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +643,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_restorepb_incarnation_proto_msgTypes[5]
+	mi := &file_restorepb_incarnation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +655,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_incarnation_proto_msgTypes[5]
+	mi := &file_restorepb_incarnation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +668,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{5}
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Growth) GetHasOneCoordinator() bool {
@@ -642,13 +724,19 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\aaliases\x18\x02 \x03(\rR\aaliases\x127\n" +
 	"\x18has_marked_absent_pieces\x18\x03 \x01(\bR\x15hasMarkedAbsentPieces\"-\n" +
 	"\x11RecordUnreadNodes\x12\x18\n" +
-	"\aaliases\x18\x01 \x03(\rR\aaliases\"J\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"s\n" +
 	"\n" +
 	"LeaseFleet\x12\x1d\n" +
 	"\n" +
 	"last_alias\x18\x01 \x01(\rR\tlastAlias\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x02 \x01(\rR\tnodeCount\"Z\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\x12'\n" +
+	"\x0fdeparted_bitmap\x18\x03 \x01(\fR\x0edepartedBitmap\"\xc7\x01\n" +
+	"\rFleetBaseline\x124\n" +
+	"\x05nodes\x18\x01 \x01(\v2\x1e.nimbara.restore.v1.LeaseFleetR\x05nodes\x124\n" +
+	"\x05lease\x18\x02 \x01(\v2\x1e.nimbara.restore.v1.LeaseFleetR\x05lease\x12!\n" +
+	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\x12'\n" +
+	"\x0foffline_timeout\x18\x04 \x01(\x03R\x0eofflineTimeout\"Z\n" +
 	"\x06Growth\x12.\n" +
 	"\x13has_one_coordinator\x18\x01 \x01(\bR\x11hasOneCoordinator\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnationB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
@@ -665,25 +753,28 @@ func file_restorepb_incarnation_proto_rawDescGZIP() []byte {
 	return file_restorepb_incarnation_proto_rawDescData
 }
 
-var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_restorepb_incarnation_proto_goTypes = []any{
 	(*Incarnation)(nil),       // 0: nimbara.restore.v1.Incarnation
 	(*Command)(nil),           // 1: nimbara.restore.v1.Command
 	(*RecordListedNodes)(nil), // 2: nimbara.restore.v1.RecordListedNodes
 	(*RecordUnreadNodes)(nil), // 3: nimbara.restore.v1.RecordUnreadNodes
 	(*LeaseFleet)(nil),        // 4: nimbara.restore.v1.LeaseFleet
-	(*Growth)(nil),            // 5: nimbara.restore.v1.Growth
+	(*FleetBaseline)(nil),     // 5: nimbara.restore.v1.FleetBaseline
+	(*Growth)(nil),            // 6: nimbara.restore.v1.Growth
 }
 var file_restorepb_incarnation_proto_depIdxs = []int32{
 	0, // 0: nimbara.restore.v1.Command.start_incarnation:type_name -> nimbara.restore.v1.Incarnation
 	2, // 1: nimbara.restore.v1.Command.record_listed_nodes:type_name -> nimbara.restore.v1.RecordListedNodes
 	3, // 2: nimbara.restore.v1.Command.record_unread_nodes:type_name -> nimbara.restore.v1.RecordUnreadNodes
 	4, // 3: nimbara.restore.v1.Command.set_lease_fleet:type_name -> nimbara.restore.v1.LeaseFleet
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: nimbara.restore.v1.FleetBaseline.nodes:type_name -> nimbara.restore.v1.LeaseFleet
+	4, // 5: nimbara.restore.v1.FleetBaseline.lease:type_name -> nimbara.restore.v1.LeaseFleet
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_incarnation_proto_init() }
@@ -708,7 +799,7 @@ func file_restorepb_incarnation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_incarnation_proto_rawDesc), len(file_restorepb_incarnation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

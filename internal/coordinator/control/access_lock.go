@@ -48,6 +48,7 @@ func (change *Change) unlockAccess(request *securitypb.UnlockAccessRequest) erro
 	}
 	change.Store.Delete(accessLockKey)
 	change.state.security.accessLock.Store(nil)
+	change.state.incarnation.deleteFleetBaseline(change)
 	return nil
 }
 

@@ -28,6 +28,10 @@ type incarnationModule struct {
 	growth atomic.Pointer[restorepb.Growth]
 	// leaseFleet is nil without nodes, and below feature.Version5.
 	leaseFleet atomic.Pointer[restorepb.LeaseFleet]
+	// reinstatementCount has the reinstatements of disqualified nodes since feature.Version5.
+	reinstatementCount atomic.Pointer[wrapperspb.UInt32Value]
+	// fleetBaseline exists from the first command under the access lock until the unlock.
+	fleetBaseline atomic.Pointer[restorepb.FleetBaseline]
 
 	lastFullBackup, lastRestorePoint backupTime
 	// unlistedNodes has the alias of each node that may hold pieces which only the lost

@@ -1,13 +1,14 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -15,18 +16,30 @@ import (
 var leaseFleetKey = []byte{byte(TagIncarnation), 'l'}
 
 func (module *incarnationModule) loadLeaseFleet(store kv.Reader) error {
-	encoded, found, err := store.Get(leaseFleetKey)
+	return errors.Join(
+		loadOptionalRecord(store, leaseFleetKey, &module.leaseFleet),
+		loadOptionalRecord(store, reinstatementCountKey, &module.reinstatementCount),
+		loadOptionalRecord(store, fleetBaselineKey, &module.fleetBaseline),
+	)
+}
+
+// loadOptionalRecord sets target to nil if store lacks key.
+func loadOptionalRecord[Record any, Pointer interface {
+	*Record
+	proto.Message
+}](store kv.Reader, key []byte, target *atomic.Pointer[Record]) error {
+	encoded, found, err := store.Get(key)
 	if err != nil {
 		return err
 	}
-	var record *restorepb.LeaseFleet
+	var record *Record
 	if found {
-		record = &restorepb.LeaseFleet{}
-		if err := proto.Unmarshal(encoded, record); err != nil {
-			return fmt.Errorf("decode the nodes of the fleet lease: %w", err)
+		record = new(Record)
+		if err := proto.Unmarshal(encoded, Pointer(record)); err != nil {
+			return fmt.Errorf("decode the record with key %q: %w", key, err)
 		}
 	}
-	module.leaseFleet.Store(record)
+	target.Store(record)
 	return nil
 }
 
@@ -59,11 +72,11 @@ func (module *incarnationModule) storeLeaseFleet(change *Change, record *restore
 // GetLeaseFleet returns the nodes of which the fleet lease needs a quorum. Without a record, those are all of nodes.
 //
 // Invariant: once the fleet can store a segment, a record changes only under the lease of the previous one, or by an operator's command. Coordinators that
-// have lost the lease to a restored cluster therefore regain none by admitting or retiring nodes.
+// have lost the lease to a restored cluster therefore regain none by admitting, retiring or reinstating nodes.
 func (state *State) GetLeaseFleet(nodes *fleet.Table) (leaseFleet fleet.LeaseFleet, isRecorded bool) {
 	record := state.incarnation.leaseFleet.Load()
 	if record == nil {
 		return fleet.NewLeaseFleet(nodes), false
 	}
-	return fleet.LeaseFleet{LastAlias: ids.NodeAlias(record.LastAlias), NodeCount: int(record.NodeCount)}, true
+	return record.ToLeaseFleet(), true
 }

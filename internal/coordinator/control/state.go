@@ -187,6 +187,7 @@ func (state *State) Apply(transaction kv.Transaction, entry replication.Entry) (
 	if err != nil {
 		return nil, err
 	}
+	state.incarnation.recordFleetBaseline(change)
 	result, err := module.apply(change, entry.Command[1:])
 	if err == nil && (len(change.factsBefore) > 0 || change.settingsChanged) {
 		change.updateSubnetsAfterVerdicts()

@@ -46,6 +46,7 @@ func (service adminService) ListNodes(
 	view, _ := service.replica.state.GetView()
 	leaseFleet, _ := service.replica.state.GetLeaseFleet(view.Nodes)
 	response.LastLeaseAlias = new(uint32(leaseFleet.LastAlias))
+	response.FleetBaseline = service.replica.state.GetFleetBaseline()
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
 		response.MassSilence = tracker.IsMassTimeoutContradicted() || service.hasStagedOutage.Load()
 		for _, record := range records {

@@ -20,11 +20,11 @@ type fleetChange struct {
 	changeCount int
 }
 
-// updateLeaseFleet makes the joins and departures of nodes count, if the leader held the lease after it read view.
+// updateLeaseFleet makes the joins, departures and reinstatements of nodes count, if the leader held the lease after it read view.
 // It does not retry: the next evaluation calls it again.
 //
 // Invariant: a quorum of the previous nodes has saved the number of changes, so an unlock learns it from their reports.
-// Under the access lock the record stays that of the backup, which the unlock needs too.
+// Under the access lock the nodes save none, so the record stays.
 //
 // The first fleet that can store a segment needs neither, because the loss of a cluster's first node must not stop the cluster.
 func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, term *livenessTerm, view fleet.View, hasLease bool) {
@@ -40,7 +40,7 @@ func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, term *livene
 		isPermitted = hasLease || isFirstUsableFleet(recorded, view.Nodes)
 	case hasLease:
 		change := &term.fleetChange
-		if changeCount := fleet.CountChanges(view.Nodes); change.previous != recorded || change.changeCount > changeCount {
+		if changeCount := state.CountFleetChanges(view.Nodes); change.previous != recorded || change.changeCount > changeCount {
 			*change = fleetChange{previous: recorded, successor: expected, changeCount: changeCount}
 		}
 		expected = change.successor

@@ -33,47 +33,57 @@ type LeaseFleet struct {
 	LastAlias ids.NodeAlias
 	// NodeCount is the argument of GetLeaseQuorum.
 	NodeCount int
+	// DepartedBitmap has a bit for each alias that had a final fact, so a reinstated node counts only in a later
+	// LeaseFleet, as a new one does. It is a string to keep the type comparable.
+	DepartedBitmap string
 }
 
-// AddNode makes a node count.
-func (leaseFleet *LeaseFleet) AddNode(alias ids.NodeAlias, facts Facts) {
-	leaseFleet.LastAlias = max(leaseFleet.LastAlias, alias)
-	if !facts.IsFinal() {
-		leaseFleet.NodeCount++
-	}
-}
-
-// IsProvisional reports whether these nodes never could store a segment. They are then replaced without their quorum, so
-// they prove nothing to an unlock.
+// IsProvisional reports whether these nodes never could store a segment, or are none. They are then replaced without their
+// quorum, so they prove nothing to an unlock.
 func (leaseFleet *LeaseFleet) IsProvisional() bool {
-	return leaseFleet.LastAlias < ids.MinimumCommitPieces
+	return leaseFleet.LastAlias < ids.MinimumCommitPieces || leaseFleet.NodeCount == 0
+}
+
+// HasDeparted reports whether DepartedBitmap has alias.
+func (leaseFleet *LeaseFleet) HasDeparted(alias ids.NodeAlias) bool {
+	return int(alias/8) < len(leaseFleet.DepartedBitmap) && leaseFleet.DepartedBitmap[alias/8]&(1<<(alias%8)) != 0
+}
+
+// HasAlias reports whether NodeCount includes the node with alias.
+func (leaseFleet *LeaseFleet) HasAlias(alias ids.NodeAlias) bool {
+	return alias <= leaseFleet.LastAlias && !leaseFleet.HasDeparted(alias)
 }
 
 // HasNode reports whether node counts.
 func (leaseFleet *LeaseFleet) HasNode(node *Node) bool {
-	return node.Alias <= leaseFleet.LastAlias && !node.Facts.IsFinal()
+	return leaseFleet.HasAlias(node.Alias) && !node.Facts.IsFinal()
 }
 
 // NewLeaseFleet returns the LeaseFleet in which all of nodes count.
 func NewLeaseFleet(nodes *Table) (leaseFleet LeaseFleet) {
+	var bitmap []byte
 	for node := range nodes.AllNodes() {
-		leaseFleet.AddNode(node.Alias, node.Facts)
+		leaseFleet.LastAlias = node.Alias
+		if node.Facts.IsFinal() {
+			bitmap = append(bitmap, make([]byte, int(node.Alias/8)+1-len(bitmap))...)
+			bitmap[node.Alias/8] |= 1 << (node.Alias % 8)
+		} else {
+			leaseFleet.NodeCount++
+		}
 	}
+	leaseFleet.DepartedBitmap = string(bitmap)
 	return leaseFleet
 }
 
-// CountChanges returns the number of joins plus the number of departures. Only a reinstatement lowers it.
-func CountChanges(nodes *Table) (changeCount int) {
+// CountChanges returns the number of joins, departures and reinstatements that have led to nodes, which never falls.
+// Each of reinstatementCount reinstatements has also erased a departure from nodes.
+func CountChanges(nodes *Table, reinstatementCount int) int {
+	changeCount := 2 * reinstatementCount
 	for node := range nodes.AllNodes() {
-		changeCount += node.Facts.CountFleetChanges()
+		changeCount++
+		if node.Facts.IsFinal() {
+			changeCount++
+		}
 	}
 	return changeCount
-}
-
-// CountFleetChanges returns a node's part of CountChanges.
-func (facts Facts) CountFleetChanges() int {
-	if facts.IsFinal() {
-		return 2
-	}
-	return 1
 }

@@ -50,6 +50,8 @@ type session struct {
 	// FleetSize and FleetChangeCount are the last that a cluster has announced. The unlock of a restored one needs them.
 	FleetSize        uint32 `json:"fleet_size,omitempty"`
 	FleetChangeCount uint32 `json:"fleet_change_count,omitempty"`
+	// FleetChangeIncarnation is the Incarnation in which FleetChangeCount was announced.
+	FleetChangeIncarnation ids.Incarnation `json:"fleet_change_incarnation,omitempty"`
 	// ReplacedTokenDigest identifies the join token whose addresses CoordinatorAddresses has replaced.
 	ReplacedTokenDigest string `json:"replaced_token_digest,omitempty"`
 	// RejoinTicket admits the node again if a restore or an override loses its join.
@@ -88,7 +90,6 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 		RejoinTicket:         s.RejoinTicket,
 		NoticeKey:            s.NoticeKey,
 		FleetSize:            cmp.Or(reply.GetFleetSize(), s.FleetSize),
-		FleetChangeCount:     cmp.Or(reply.GetFleetChangeCount(), s.FleetChangeCount),
 		OfflineTimeout:       selectInterval(reply.GetOfflineTimeoutNanos(), defaultOfflineTimeout),
 		ControlTime:          clustertime.Time(reply.GetControlTime()),
 		receivedAt:           time.Now(),
@@ -96,6 +97,11 @@ func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) 
 		filterPollInterval:   selectInterval(reply.GetFilterPollIntervalNanos(), defaultFilterPollInterval),
 	}
 	next.heartbeatInterval = selectInterval(reply.GetHeartbeatIntervalNanos(), next.OfflineTimeout/3)
+	// Within an incarnation the count never falls, although a coordinator's replica may lag.
+	next.FleetChangeCount, next.FleetChangeIncarnation = s.FleetChangeCount, s.FleetChangeIncarnation
+	if count := reply.GetFleetChangeCount(); count > s.FleetChangeCount || (count != 0 && s.FleetChangeIncarnation != s.Incarnation) {
+		next.FleetChangeCount, next.FleetChangeIncarnation = count, s.Incarnation
+	}
 	if addresses := reply.GetCoordinatorAddresses(); len(addresses) > 0 {
 		next.CoordinatorAddresses = slices.Sorted(slices.Values(addresses))
 	}
@@ -134,7 +140,7 @@ func (s *session) hasSameSettings(other *session) bool {
 		s.ReplacedTokenDigest == other.ReplacedTokenDigest && slices.Equal(s.RejoinTicket, other.RejoinTicket) &&
 		slices.Equal(s.NoticeKey, other.NoticeKey) && (s.WallUnixNanos == 0) == (other.WallUnixNanos == 0) &&
 		s.FleetSize == other.FleetSize && s.FleetChangeCount == other.FleetChangeCount &&
-		len(s.SuccessorAuthorities) == len(other.SuccessorAuthorities)
+		s.FleetChangeIncarnation == other.FleetChangeIncarnation && len(s.SuccessorAuthorities) == len(other.SuccessorAuthorities)
 }
 
 func (s *session) isSignedWithNoticeKey(request *order.Order) bool {

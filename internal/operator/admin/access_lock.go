@@ -113,7 +113,7 @@ func (client *Client) waitForOldFleetLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leaseDuration := settings.NodeOfflineTimeout.Get(values)
+	leaseDuration := max(settings.NodeOfflineTimeout.Get(values), time.Duration(list.FleetBaseline.GetOfflineTimeout()))
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < leaseDuration {
 		return fmt.Errorf("old coordinators may accept writes for %s (%s): repeat the command with a longer --timeout",
 			leaseDuration, settings.NodeOfflineTimeout.GetName())

@@ -29,11 +29,12 @@ type followerCounts struct {
 	reporterCount              int
 }
 
-// countFollowers counts the nodes that have had a heartbeat since the control time startedAt.
+// countFollowers counts the nodes of the baseline that have had a heartbeat since the control time startedAt.
 func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts followerCounts) {
 	var knownSizes []uint32
+	nodes := getFleetBaseline(list).nodes
 	for _, node := range list.Nodes {
-		if fleet.Facts(node.Record.GetFacts()).IsFinal() {
+		if !nodes.HasAlias(ids.NodeAlias(node.Record.GetAlias())) {
 			continue
 		}
 		counts.nodeCount++

@@ -8,18 +8,35 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
 // newFollowerList returns nodeCount followers of a lost history without changes, which all count for the lease.
 func newFollowerList(nodeCount int) *adminpb.ListNodesResponse {
-	list := &adminpb.ListNodesResponse{ControlTime: int64(time.Minute), LastLeaseAlias: new(uint32(nodeCount))}
+	list := &adminpb.ListNodesResponse{ControlTime: int64(time.Minute)}
 	for index := range nodeCount {
 		list.Nodes = append(list.Nodes, &adminpb.NodeStatus{
 			Record:       &controlpb.NodeRecord{Alias: uint32(index + 1)},
 			HasHeartbeat: true, KnownFleetSize: uint32(nodeCount), KnownFleetChangeCount: uint32(nodeCount),
 		})
 	}
+	recordBaseline(list)
 	return list
+}
+
+// recordBaseline makes the present nodes of list those of the backup and of its lease.
+func recordBaseline(list *adminpb.ListNodesResponse) {
+	table := newNodeTable(list)
+	nodes := fleet.NewLeaseFleet(table)
+	list.FleetBaseline = &restorepb.FleetBaseline{
+		Nodes: restorepb.NewLeaseFleet(nodes), Lease: restorepb.NewLeaseFleet(nodes), ChangeCount: uint32(fleet.CountChanges(table, 0)),
+	}
+}
+
+func setNodeStates(nodes []*adminpb.NodeStatus, facts fleet.Facts, isFollower bool) {
+	for _, node := range nodes {
+		node.Record.Facts, node.HasHeartbeat = uint32(facts), isFollower
+	}
 }
 
 func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
@@ -32,9 +49,9 @@ func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
 		"no node":                    {0, func(nodeList) {}, false},
 		"34 nodes":                   {34, func(nodeList) {}, false},
 		"35 nodes":                   {35, func(nodeList) {}, true},
-		"the lease counts 34 of 100": {100, func(list nodeList) { *list.LastLeaseAlias = 34 }, false},
+		"the lease counts 34 of 100": {100, func(list nodeList) { list.FleetBaseline.Lease.LastAlias = 34 }, false},
 		"the lease counts 40 of 1,000, which are cut off": {1000, func(list nodeList) {
-			*list.LastLeaseAlias = 40
+			list.FleetBaseline.Lease.LastAlias = 40
 			for _, node := range list.Nodes[:40] {
 				node.HasHeartbeat = false
 			}
@@ -50,6 +67,38 @@ func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
 				node.KnownFleetChangeCount += 2 * uint32(min(index, 333))
 			}
 		}, false},
+		"the other nodes are retired under the lock": {60, func(list nodeList) {
+			setNodeStates(list.Nodes[:20], fleet.Disqualified, false)
+			for _, node := range list.Nodes {
+				node.KnownFleetSize, node.KnownFleetChangeCount = 38, 82
+			}
+		}, false},
+		"followers are reinstated under the lock": {200, func(list nodeList) {
+			setNodeStates(list.Nodes[40:], fleet.Disqualified, true)
+			recordBaseline(list)
+			setNodeStates(list.Nodes[:21], 0, false)
+			setNodeStates(list.Nodes[40:], 0, true)
+		}, false},
+		"the lease still counts retired nodes, which are cut off": {100, func(list nodeList) {
+			lease := list.FleetBaseline.Lease
+			setNodeStates(list.Nodes[:29], fleet.Disqualified, false)
+			recordBaseline(list)
+			list.FleetBaseline.Lease = lease
+			for _, node := range list.Nodes {
+				node.KnownFleetSize = 71
+			}
+		}, false},
+		"a lost region is retired under the lock": {140, func(list nodeList) {
+			setNodeStates(list.Nodes[:19], fleet.Disqualified, false)
+		}, true},
+		"a lost region was retired before the backup": {140, func(list nodeList) {
+			setNodeStates(list.Nodes[:70], fleet.Disqualified, false)
+			recordBaseline(list)
+			for _, node := range list.Nodes {
+				node.KnownFleetSize, node.KnownFleetChangeCount = 70, 210
+			}
+		}, true},
+		"the lease counts no node": {100, func(list nodeList) { list.FleetBaseline.Lease.NodeCount = 0 }, false},
 		"false reports": {1000, func(list nodeList) {
 			for _, node := range list.Nodes[:100] {
 				node.KnownFleetChangeCount = 1 << 31

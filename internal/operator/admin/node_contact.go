@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -35,9 +34,7 @@ func (client *Client) RecountFleet(ctx context.Context) (leaseFleet fleet.LeaseF
 	if err != nil {
 		return leaseFleet, err
 	}
-	for _, node := range list.Nodes {
-		leaseFleet.AddNode(ids.NodeAlias(node.Record.GetAlias()), fleet.Facts(node.Record.GetFacts()))
-	}
+	leaseFleet = fleet.NewLeaseFleet(newNodeTable(list))
 	_, err = callControl(ctx, client, restorepb.NewReconciliationClient,
 		restorepb.ReconciliationClient.ExecuteCommand, restorepb.NewLeaseFleetCommand(leaseFleet))
 	return leaseFleet, err
