@@ -36,6 +36,22 @@ func TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize(t *testing.T) {
 	}
 }
 
+func TestSeveralStepsOfTheWallClocksAreTrustedOnlyAfterTheirSum(t *testing.T) {
+	const stepCount = 12
+	control := newFixture(t, 0)
+	trustedAt := control.group.GetTime().Add(stepCount * time.Hour)
+	for offset := time.Hour; offset <= stepCount*time.Hour; offset += time.Hour {
+		now := control.group.GetTime()
+		control.expectResult(nil, &pb.RecordWallTime{Since: int64(now), WallUnixNanos: int64(now.Add(offset))})
+		control.group.AdvanceTime(time.Minute)
+	}
+	for delay, expected := range map[time.Duration]time.Duration{-time.Second: 0, 0: stepCount * time.Hour} {
+		if actual := control.state.GetTrustedClockOffset(trustedAt.Add(delay)); actual != expected {
+			t.Errorf("the trusted offset %s after the sum of the steps is %s, expected %s", delay, actual, expected)
+		}
+	}
+}
+
 func TestAccountRecordsEveryTimeInWhichItWasNotServed(t *testing.T) {
 	control := newFixture(t, 0)
 	control.expectResult(nil, &pb.CreateAccount{Name: "acme"})

@@ -60,8 +60,8 @@ func (state *State) GetTrustedClockOffset(now clustertime.Time) time.Duration {
 		difference := time.Duration(record.Offset) - offset
 		offset = time.Duration(record.Offset)
 		untrustedSize += difference
-		// The small change of a failover does not restart the period of a large one.
-		trustedAt = min(max(trustedAt, since.Add(difference.Abs())), since.Add(untrustedSize.Abs()))
+		// Each change extends the period by its own size, so the small change of a failover does not restart a long period.
+		trustedAt = min(max(trustedAt, since).Add(difference.Abs()), since.Add(untrustedSize.Abs()))
 	}
 	if now >= trustedAt {
 		return offset
