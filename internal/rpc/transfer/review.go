@@ -362,7 +362,9 @@ func (session *Session) approveStraggler(call *call, remaining time.Duration, no
 	if !isComparable {
 		return session.tryReplaceOutlier(call, now)
 	}
-	return call.tryChargeDuplicateWrite(now)
+	phase, _ := call.getPhase()
+	return phase != phaseSent ||
+		session.scheduler.directions[directionWrite].duplicates.tryCharge(call.getDuplicateCost(), now)
 }
 
 func (session *Session) reportSlowWrite(call *call, remaining time.Duration, now time.Time) {

@@ -84,30 +84,6 @@ func (session *Session) CancelWrite(write *Write) {
 	}
 }
 
-// PredictReceipt returns the remaining time of write, or 0 if it has ended or has not been added.
-func (session *Session) PredictReceipt(write *Write) time.Duration {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	if write.call == nil {
-		return 0
-	}
-	return write.call.link.getCallForecast(write.call, time.Now()).remaining
-}
-
-// TryChargeDuplicate reports whether the budget of duplicates allows sending the piece of write to another node too.
-func (session *Session) TryChargeDuplicate(write *Write) bool {
-	session.mutex.Lock()
-	defer session.mutex.Unlock()
-	return write.call != nil && write.call.tryChargeDuplicateWrite(time.Now())
-}
-
-// tryChargeDuplicateWrite charges nothing for a call that has not been sent.
-func (call *call) tryChargeDuplicateWrite(now time.Time) bool {
-	phase, _ := call.getPhase()
-	return phase != phaseSent ||
-		call.session.scheduler.directions[directionWrite].duplicates.tryCharge(call.getDuplicateCost(), now)
-}
-
 func (session *Session) applyWriteResults(call *call) {
 	for index := range call.requests {
 		request := &call.requests[index]

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -25,11 +26,12 @@ const (
 )
 
 // targetBalancer lets speed decide when a node gets a piece, but not how many it gets. A piece that
-// placement drew for a busy node goes to an idle peer, and a later piece goes the opposite way. Only
-// the delivery's goroutine uses it.
+// placement drew for a busy node goes to an idle peer, and a later piece goes the opposite way. It is
+// safe for concurrent use.
 type targetBalancer struct {
 	predictWrite func(node *fleet.Node, size int) transfer.Prediction
 
+	mutex  sync.Mutex
 	random *rand.Rand
 	// surpluses has the bytes that each node was sent, less those that were drawn for it. Invariant:
 	// the sum is 0, and no entry is below -maxDeficitBytes.
@@ -40,6 +42,8 @@ type targetBalancer struct {
 func (balancer *targetBalancer) selectTarget(
 	drawn *fleet.Node, size int, selector *placement.Selector, hasRoom func(*fleet.Node) bool,
 ) *fleet.Node {
+	balancer.mutex.Lock()
+	defer balancer.mutex.Unlock()
 	selected := drawn
 	lowestCost := balancer.getCost(drawn, size)
 	for range alternativeCount {
@@ -52,24 +56,14 @@ func (balancer *targetBalancer) selectTarget(
 			lowestCost = cost
 		}
 	}
-	if selected != drawn && balancer.hasDeficitRoom(drawn, size) {
-		balancer.recordExchange(drawn, selected, size)
+	if selected != drawn && balancer.surpluses[drawn.Alias]-size >= -maxDeficitBytes {
+		if balancer.surpluses == nil {
+			balancer.surpluses = map[ids.NodeAlias]int{}
+		}
+		balancer.surpluses[drawn.Alias] -= size
+		balancer.surpluses[selected.Alias] += size
 	}
 	return selected
-}
-
-// hasDeficitRoom reports whether node would later get size bytes that it does not get now.
-func (balancer *targetBalancer) hasDeficitRoom(node *fleet.Node, size int) bool {
-	return balancer.surpluses[node.Alias]-size >= -maxDeficitBytes
-}
-
-// recordExchange states that size bytes go to selected instead of drawn, for which hasDeficitRoom holds.
-func (balancer *targetBalancer) recordExchange(drawn, selected *fleet.Node, size int) {
-	if balancer.surpluses == nil {
-		balancer.surpluses = map[ids.NodeAlias]int{}
-	}
-	balancer.surpluses[drawn.Alias] -= size
-	balancer.surpluses[selected.Alias] += size
 }
 
 func (balancer *targetBalancer) getCost(node *fleet.Node, size int) time.Duration {

@@ -106,7 +106,6 @@ func (delivery *delivery) run(ctx context.Context) {
 			delivery.now = time.Now()
 			delivery.reviewTasks()
 			delivery.reviewWrites()
-			delivery.hedgeLastWrites()
 			delivery.freeMemory()
 			delivery.commitDueLeases()
 		case <-ctx.Done():

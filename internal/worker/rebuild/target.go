@@ -270,30 +270,22 @@ func (state *slotState) selectTargets(pieces []*piece, excluded []ids.NodeAlias,
 	}
 }
 
-// newPeerFilter returns whether a node may replace a target of its region, and a function that records such a
-// replacement. The replaced target keeps its subnet and its owner occupied.
-func (state *slotState) newPeerFilter(
-	pieces []*piece, excluded []ids.NodeAlias, policy *targetPolicy,
-) (hasRoom func(*fleet.Node) bool, addHolder func(*fleet.Node)) {
-	request := state.newPlacementRequest(pieces, excluded)
-	layout := policy.responsive.GetGoals().NewLayout()
-	layout.AddHealthyHolders(policy.view.Nodes, request.Holders)
-	hasRoom = func(node *fleet.Node) bool {
-		return layout.HasRoom(node) && layout.HasOwnerRoom(node) && !slices.Contains(request.Excluded, node.Alias)
-	}
-	return hasRoom, layout.AddHolder
-}
-
 // balanceTargets lets balancer exchange the target of each of pieces, none of which is queued.
 func (state *slotState) balanceTargets(pieces []*piece, balancer *targetBalancer, policy *targetPolicy) {
-	hasRoom, addHolder := state.newPeerFilter(pieces, nil, policy)
+	// An exchange stays within a region. The exchanged target keeps its subnet and its owner occupied.
+	request := state.newPlacementRequest(pieces, nil)
+	layout := policy.responsive.GetGoals().NewLayout()
+	layout.AddHealthyHolders(policy.view.Nodes, request.Holders)
+	hasRoom := func(node *fleet.Node) bool {
+		return layout.HasRoom(node) && layout.HasOwnerRoom(node) && !slices.Contains(request.Excluded, node.Alias)
+	}
 	for _, piece := range pieces {
 		if piece.needsTarget() || state.isMoved(piece, policy.view.Nodes) {
 			continue
 		}
 		selected := balancer.selectTarget(piece.target, piece.task.layout.PieceLength, policy.responsive, hasRoom)
 		if selected != piece.target {
-			addHolder(selected)
+			layout.AddHolder(selected)
 			piece.target = selected
 		}
 	}
