@@ -97,7 +97,12 @@ func TestClusterSnapshotOutlastsALeader(t *testing.T) {
 	})
 	defer snapshot.Close()
 	setNumber(2)
-	cluster.stop(cluster.findLeader(1))
+	var leader *testMember
+	cluster.waitUntil("no transfer of the leadership is in progress", func() bool {
+		leader = cluster.findLeader(1)
+		return leader != nil
+	})
+	cluster.stop(leader)
 	for id := range ids.GroupID(groupCount) {
 		if number := readDumpedNumber(t, snapshot, id); number != 1 {
 			t.Errorf("the dump of group %s has the number %d, expected 1", id, number)
