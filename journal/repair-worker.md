@@ -297,7 +297,10 @@ The bound omits the links' outages and the last writes, which take about 2 s.
 A model ran the real worker, protocol and pacing in virtual time, with the links and the customers of that storm. Its reads ended at 1.26 times the holders' bound, and the last write 2.8 s later. A piece takes 1 to 2 s on the
 slowest downlinks, and two or three waited for each. That is too short for a straggler, and for the 3 s after which a queued piece moves.
 
-Now, once no job is left, a large piece that is predicted to need 700 ms more goes to a peer of its target that needs under half of that. A write in progress continues within the budget of duplicates. The balancer
+**This was built in d64ff3f8, and reverted,** because it lowered the share of slow nodes by over a tenth. Without it, three runs of 3a51048f on 16 cores took 1.80, 1.82 and 1.92 times the bound.
+Their shares were 0.33, 0.68 and 0.69, so the revert did not restore the 0.80 of ad2f78fe on 6 cores, and the cause of the rest is unknown. The figures below are with the change.
+
+Once no job is left, a large piece that is predicted to need 700 ms more goes to a peer of its target that needs under half of that. A write in progress continues within the budget of duplicates. The balancer
 records the exchange, and none is made beyond its deficit of 32 MiB. So the slow node gets the piece back in a later repair, unless the worker restarts first.
 
 | Virtual time, mean of 10 seeds: before; after | Time over the holders' bound | Seconds after the last read | Share of the slowest sixth | Link bytes over useful ones |
@@ -428,6 +431,6 @@ and background repairs each get at most a quarter of the memory.
 
 A **target** is a node that receives a new piece. Placement selects targets without regard to their speed.
 If a target is busy, a piece of 128 KiB or more goes to an idle node of the same region and state instead. The busy node later gets a
-piece that was meant for that one. A slow node therefore gets its full share, unless it falls 32 MiB behind. [The last pieces of a repair](#the-last-writes) are exchanged in the same way.
+piece that was meant for that one. A slow node therefore gets its full share, unless it falls 32 MiB behind.
 
 Smaller pieces go to a random subset of at least 96 nodes for each batch, so that many share one call and one sync.

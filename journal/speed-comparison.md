@@ -697,7 +697,7 @@ No storm had a failed request, a lost or wrong object, or a penalised honest nod
 
 - **Five clusters on one machine were a mistake.** I took `slow` to be bound by its links, and gave it 6 cores. fd4212c8 then had a read p50 of 1.95, 1.92 and 1.96, a write p99 of 3.06, 3.27 and 2.19, and 1.50, 1.43 and 1.47 times
   the links' time. That looked like a regression, but [was a shortage of CPU time](background-pacing.md#the-storm-needs-spare-cores). Its `home` had a read p95 of 1.36, 1.41 and 1.67. ad2f78fe, `random` and the loss of 30% were not repeated with more cores.
-- **The coordinators' 23% is [unexplained](coordinator-cost.md#the-difference-from-ad2f78fe).** Without traffic they took 1.43, 1.36 and 1.25 cores at ad2f78fe, and 3.97, 1.79 and 1.45 now. With `--churn 5` they took 12.3, 12.3 and 11.7.
+- **The coordinators' 23% was [explained only later](coordinator-cost.md#the-difference-from-ad2f78fe).** Without traffic they took 1.43, 1.36 and 1.25 cores at ad2f78fe, and 3.97, 1.79 and 1.45 now. With `--churn 5` they took 12.3, 12.3 and 11.7.
 - **The 16 parallel PUTs** cost the gateway the same 340 ms each. In ad2f78fe's two faster runs, the coordinators took 38 ms for each instead of 85 to 92. Their load varies as much between the runs of a lone GET,
   so periodic work inside a measurement of 4 s is the probable cause. It was not isolated.
 - **`random` finishes later:** safe after 9.7, 10.0 and 9.6 s and finished after 11.8, 11.7 and 11.6 s, where ad2f78fe did both in 8.7, 9.2 and 9.4 s. Its customers' read p50 rose 1.8 to 1.9 times, and ad2f78fe's 2.3 to 3.2 times.

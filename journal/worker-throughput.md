@@ -152,6 +152,8 @@ The last rate is derived from the run's `time_over_links`, because its line was 
 **The share fell.** With `--calm 5s` the repair coincides with the fleet's vetting: in a traced run, 946 nodes were unvetted at its start and 147 at its end. The first vetted nodes are drawn for most pieces, which
 a slow link cannot carry, and a shorter repair leaves it less time. One run with `--calm 20s` had a share of 0.89 at 2,282 MB/s. In virtual time, hedging costs 0.05 of the share, and a seventh less time costs 0.09.
 
+The hedging was then reverted. Three runs of 3a51048f moved 1,901, 2,143 and 2,164 MB/s, at 2.97, 2.59 and 2.53 CPU-seconds per GB, with shares of 0.78, 0.73 and 0.73.
+
 **What remains.** The same storm takes 4.5 s in virtual time, and 7.3 to 7.9 s on that machine. There, 100 to 500 goroutines of the worker are runnable while it gets 7 cores, and a rebuild of 46 ms lasts 100 to 140.
 The kernel's autogroups give its 32 threads together the weight of one node, which is the probable cause; the harness is unchanged. Of its 2.6 CPU-seconds per GB, 1.3 are hashing, coding and AES-GCM, 0.7 system calls and 0.2 copies.
 
