@@ -704,3 +704,37 @@ No storm had a failed request, a lost or wrong object, or a penalised honest nod
 - **The kilobyte storm beside 35f7ef1 gave no comparison.** It ran with `--dir /dev/shm` and the default listings, on a contended host. All three runs of 35f7ef1 exceeded a timeout of 190 s, preload and
   verification included. ff9dbe72 took 184, 96 and 118 s, and repaired 2,649, 8,919 and 5,534 segments a second while its CPUs waited 2,312, 146 and 723 s for the host. No request failed and nothing was lost.
   The rate falls further than the stolen time alone explains, probably because repair yields to the slower customers. That was not isolated.
+
+## After the work on the full fleet
+
+Each comparison alternated on its own machine with 32 AMD EPYC cores, the older commit first. Every completed run passed its checks. The storms have 400 nodes and segments of 29 KiB.
+
+| Storm | Figure | Older commit | 5d83394d |
+|---|---|---|---|
+| 20,000 segments, against 35f7ef1 | Segments a second | 3,004, 3,412, 3,201 | 4,651, 7,480, 6,395 |
+| | Customers' p99 in the worst 10 s, ms | 187, 210, 229 | 50, 58, 65 |
+| | Wait for the host's CPUs, s | 106, 74, 68 | 3, 19, 41 |
+| 50,000 segments, against 5da6c0df | Segments a second | 7,392, 9,909, 9,819 | 11,412, 8,972, 11,059 |
+| | Customers' p99 in the worst 10 s, ms | 98, 83, 72 | 87, 62, 56 |
+| | Wait for the host's CPUs, s | 136, 56, 38 | 14, 39, 6 |
+
+The ranges of the second comparison overlap, so it shows no gain. **Three runs of 3a51048f with 100,000 segments were far slower:** 6,118, 7,735 and 7,051 a second, at a p99 of 227, 470 and 451 ms.
+Each followed a run of 35f7ef1 that was aborted during its preload, on the same disk. Whether that or the size is the cause was not determined. On a contended machine, 40,000 segments
+took 10.5 and 14.8 s at 5da6c0df, and 17.1 and 14.2 s at 3a51048f.
+
+| Figure | 5da6c0df | d3a7150d |
+|---|---|---|
+| Wait for the host's CPUs, s | 80, 54, 118 | 206, 145, 406 |
+| 29 KiB uploads a second | 1,792, 1,808, 1,663 | 1,473, 1,920, 2,000 |
+| 29 KiB downloads a second | 7,707, 6,744, 7,941 | 8,302, 8,307, 8,069 |
+| A node's CPU time for a put, µs | 269, 274, 241 | **460, 425, 441** |
+| Listings a second | 5,417, 5,581, 6,488 | 6,055, 3,071, 5,753 |
+| Their goodput in an overload; repair meanwhile | 0.57, 0.75, 0.61; 0.28, 0.59, 0.59 | 0.71, 0.98, 0.73; 0.60, 0.48, 0.83 |
+| A listing of 10 keys; of 1,000, in HEADs | 3.7, 3.0, 3.3; 19, 14, 17 | 4.0, 3.8, 3.7; 21, 19, 18 |
+| GET of 1 MiB, ms | 92, 92, 93 | 92, 93, 92 |
+| 16 GETs of 32 MiB, MB/s | 1,354, 1,429, 1,437 | 1,235, 1,587, 1,243 |
+| 16 PUTs of 32 MiB, MB/s | 431, 691, 694 | 585, 704, 682 |
+| Upload of 700 bytes through S3; the Go client; the CLI, median ms | 10.3; 9.7; 80 | 12.3; 11.7; 93 |
+| Download of 70 MiB, the same | 88; 70; 177 | 95; 70; 203 |
+
+The newer commit waited 2.6 times as long for its host, so the differences of 10 to 20% are not attributed. The put's cost precedes this work: on another machine 8ce72b3c took 333 and 282 µs, and 3a51048f 309 and 284.
