@@ -109,6 +109,9 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	ledger := accounting.NewService(accounting.Config{
 		Groups: host, State: with.machines.ledger, FetchReports: fetchReports, Logger: logger,
+		FetchReplicaReport: func(ctx context.Context, request *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error) {
+			return checker.FetchReplicaReport(ctx, peers, listReachableMembers(host), request)
+		},
 	})
 	auditService := audit.NewService(audit.Config{
 		Groups: host, Control: state, State: with.machines.audits, Shards: auditshard.Client{Router: peers},

@@ -10,6 +10,17 @@ A model that tested the product found it. An account exceeded its quota for 95 i
 
 **Cost.** The control leader keeps the reports between intervals: about 16 bytes for each node and 24 for each account, in each shard.
 
-**Remaining.** A control leader that was elected after the shard's last report has none, and waits as before. Replicating each shard's report would multiply an interval's
-log entries by the shard count, and omitting the shard would underpay every node.
-`TestNewControlLeaderRecordsIntervalsWhileOneShardHasNoLeader` is expected to fail.
+## After a change of the control leader
+
+A control leader that was elected after the shard's last report had none, and waited as before.
+
+**Fix.** It asks every reachable coordinator to scan its own replica of that shard, and takes the answer with the latest entry. That report then serves for the later intervals.
+
+**Rejected.** Replicating each shard's report would multiply an interval's log entries by the shard count, and omitting the shard would underpay every node. The
+difference between the last totals and the other shards' reports would keep charging for what was deleted during the failover.
+
+**Tests.** `TestNewControlLeaderRecordsIntervalsWhileOneShardHasNoLeader` and `TestReplicaWithoutALeaderReportsTheUsageOfItsLastLeader`.
+
+**Cost.** One scan of each remaining replica for each new control leader. If all of them lag, the usage is that of an earlier time.
+
+**Remaining.** Nothing knows the usage of a shard whose replicas are all down. `TestNewControlLeaderRecordsIntervalsWhileOneShardHasNoReplica` is expected to fail.

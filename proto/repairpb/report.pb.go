@@ -33,6 +33,9 @@ type GetShardReportRequest struct {
 	IncludeAccounts bool   `protobuf:"varint,5,opt,name=include_accounts,json=includeAccounts,proto3" json:"include_accounts,omitempty"`
 	// With include_accounts, the buckets whose metadata is measured.
 	MeasuredBucketIds []uint64 `protobuf:"varint,6,rep,packed,name=measured_bucket_ids,json=measuredBucketIds,proto3" json:"measured_bucket_ids,omitempty"`
+	// Any coordinator with a replica of the shard answers from the entries that it has applied, without a quorum.
+	// The report then has only shard, scan_time, stored_bytes, nodes and accounts.
+	ReadsLocalReplica bool `protobuf:"varint,7,opt,name=reads_local_replica,json=readsLocalReplica,proto3" json:"reads_local_replica,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -107,6 +110,13 @@ func (x *GetShardReportRequest) GetMeasuredBucketIds() []uint64 {
 		return x.MeasuredBucketIds
 	}
 	return nil
+}
+
+func (x *GetShardReportRequest) GetReadsLocalReplica() bool {
+	if x != nil {
+		return x.ReadsLocalReplica
+	}
+	return false
 }
 
 // ShardReport is the last complete scan of a shard and the live state of its repair queue.
@@ -617,7 +627,7 @@ var File_repairpb_report_proto protoreflect.FileDescriptor
 
 const file_repairpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x15repairpb/report.proto\x12\x11nimbara.repair.v1\"\xe1\x01\n" +
+	"\x15repairpb/report.proto\x12\x11nimbara.repair.v1\"\x91\x02\n" +
 	"\x15GetShardReportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1c\n" +
@@ -625,7 +635,8 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"max_age_ms\x18\x03 \x01(\rR\bmaxAgeMs\x12#\n" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
 	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\x12.\n" +
-	"\x13measured_bucket_ids\x18\x06 \x03(\x04R\x11measuredBucketIds\"\xdc\x06\n" +
+	"\x13measured_bucket_ids\x18\x06 \x03(\x04R\x11measuredBucketIds\x12.\n" +
+	"\x13reads_local_replica\x18\a \x01(\bR\x11readsLocalReplica\"\xdc\x06\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +

@@ -36,7 +36,9 @@ type Config struct {
 	State  *State
 	// FetchReports is checker.FetchReports.
 	FetchReports func(ctx context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
-	Logger       *slog.Logger
+	// FetchReplicaReport is checker.FetchReplicaReport.
+	FetchReplicaReport func(ctx context.Context, request *repairpb.GetShardReportRequest) (*repairpb.ShardReport, error)
+	Logger             *slog.Logger
 }
 
 // Service records intervals and serves the ledger on the control leader.

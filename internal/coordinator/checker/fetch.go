@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -38,4 +40,35 @@ func FetchReports(
 		})
 	}
 	return reports, calls.Wait()
+}
+
+// FetchReplicaReport sends request to the named coordinators, and returns the report of the replica that has applied
+// the latest entry. It serves for a shard without a leader.
+func FetchReplicaReport(
+	ctx context.Context, coordinators *router.Router, names []string, request *repairpb.GetShardReportRequest,
+) (*repairpb.ShardReport, error) {
+	request = proto.CloneOf(request)
+	request.ReadsLocalReplica = true
+	reports := make([]*repairpb.ShardReport, len(names))
+	var calls errgroup.Group
+	for index, name := range names {
+		calls.Go(func() error {
+			connection, err := coordinators.GetConnection(ctx, name)
+			if err == nil {
+				reports[index], err = repairpb.NewReportServiceClient(connection).GetShardReport(ctx, request)
+			}
+			return err
+		})
+	}
+	err := calls.Wait()
+	var latest *repairpb.ShardReport
+	for _, report := range reports {
+		if report.GetScanTime() > latest.GetScanTime() {
+			latest = report
+		}
+	}
+	if latest == nil {
+		return nil, fmt.Errorf("no replica of shard %d has answered: %w", request.Shard, cmp.Or(err, rpcerror.ErrUnavailable))
+	}
+	return latest, nil
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
@@ -76,6 +77,8 @@ type testCluster struct {
 	workerMemoryBudget int64
 	// areWorkersSaturated is rebuild.Config.AreProcessorsSaturated.
 	areWorkersSaturated atomic.Bool
+	// servesReplicas makes checker.Config.ReadReplica find the store of each shard.
+	servesReplicas atomic.Bool
 	// spool is rebuild.Config.Spool.
 	spool rebuild.Spool
 	// worker is the last one that was started.
@@ -119,9 +122,15 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 		return metadata.NewStateMachine(metadata.StateMachineConfig{GetObserver: getObserver, Shard: group.Shard()})
 	})
 	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
-	scanner = checker.New(
-		checker.Config{Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger},
-	)
+	scanner = checker.New(checker.Config{
+		Groups: cluster.groups, Fleet: cluster, QueueCapacity: queueCapacity, Logger: logger,
+		ReadReplica: func(group ids.GroupID, visit func(kv.Reader) error) error {
+			if !cluster.servesReplicas.Load() {
+				return nil
+			}
+			return visit(cluster.groups.GetTestGroup(group).CloneStore())
+		},
+	})
 	cluster.Service = repair.NewService(repair.Config{
 		Groups:    cluster.groups,
 		Fleet:     cluster,

@@ -8,7 +8,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/ranking"
-	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -17,6 +17,9 @@ import (
 func (service *Service) GetShardReport(
 	ctx context.Context, request *repairpb.GetShardReportRequest,
 ) (*repairpb.ShardReport, error) {
+	if request.ReadsLocalReplica {
+		return service.buildReplicaReport(ctx, request)
+	}
 	term, repairQueue, err := service.getShard(request.Shard)
 	if err != nil {
 		return nil, err
@@ -48,7 +51,12 @@ func (service *Service) GetShardReport(
 		report.InjuredBytes = uint64(injured.ByteCount)
 	}
 	if request.IncludeAccounts {
-		if err := addQuotaUsage(ctx, term.group, request.MeasuredBucketIds, report.Accounts); err != nil {
+		snapshot, err := term.group.OpenSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer snapshot.Close()
+		if err := addQuotaUsage(ctx, snapshot, request.MeasuredBucketIds, report.Accounts); err != nil {
 			return nil, err
 		}
 	}
@@ -64,6 +72,19 @@ func (service *Service) GetShardReport(
 	return report, nil
 }
 
+func (service *Service) buildReplicaReport(
+	ctx context.Context, request *repairpb.GetShardReportRequest,
+) (report *repairpb.ShardReport, err error) {
+	err = service.config.Checker.ScanReplicaUsage(ctx, request.Shard, func(summary *checker.Summary, store kv.Reader) error {
+		report = convertSummary(summary, request)
+		if !request.IncludeAccounts {
+			return nil
+		}
+		return addQuotaUsage(ctx, store, request.MeasuredBucketIds, report.Accounts)
+	})
+	return report, err
+}
+
 func setCurrentInjuries(report *repairpb.ShardReport, injuries *checker.Injuries) {
 	report.AreInjuriesCurrent = true
 	report.SegmentCount = injuries.SegmentCount
@@ -75,18 +96,11 @@ func setCurrentInjuries(report *repairpb.ShardReport, injuries *checker.Injuries
 }
 
 // addQuotaUsage sets the sizes in usage that only quotas depend on.
-func addQuotaUsage(
-	ctx context.Context, group replication.Group, bucketIDs []uint64, usage *repairpb.AccountUsage,
-) error {
-	snapshot, err := group.OpenSnapshot(ctx)
-	if err != nil {
+func addQuotaUsage(ctx context.Context, store kv.Reader, bucketIDs []uint64, usage *repairpb.AccountUsage) (err error) {
+	if usage.TrashBytes, err = metadata.ReadTrash(store); err != nil {
 		return err
 	}
-	defer snapshot.Close()
-	if usage.TrashBytes, err = metadata.ReadTrash(snapshot); err != nil {
-		return err
-	}
-	usage.MetadataBytes, err = metadata.MeasureBuckets(ctx, snapshot, bucketIDs)
+	usage.MetadataBytes, err = metadata.MeasureBuckets(ctx, store, bucketIDs)
 	return err
 }
 
