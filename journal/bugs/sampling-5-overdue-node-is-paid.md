@@ -2,6 +2,14 @@
 
 **Found by** a model that tested the product. A node that failed every audit and read, and then recovered, was paid in full. The manual says that it is unpaid.
 
-**Cause.** `IsPayDeferred` ignores the overdue state on purpose, because one fault can cause both states. So the manual may be what is wrong.
+**Cause.** `IsPayDeferred` ignored the overdue state, because a broken route from the workers could cause both states.
 
-**Open.** No fix has been tried. `TestOverdueNodeIsUnpaidAlsoWhileItIsUnserving` is expected to fail.
+**Fix.** From feature version 5, overdue time is not deferred.
+
+**What failed.** That alone cost an honest node behind such a route its pay. A proof to a coordinator stops the clock of a pending challenge, but each new control leader forgot the
+proof and advanced the clock once more, until the node was overdue. The clock of an unserving node now waits at half of `containment.overdue` until that leader's route check has ended.
+
+**Tests.** `TestOverdueNodeIsUnpaidAlsoWhileItIsUnserving`, and `TestPayOfANodeThatNoWorkerReachesIsDeferred` for the route. That test and the case "also overdue" of
+`TestDeferredPayIsReleasedOnlyByATimelyRecovery` used to require the bug.
+
+**Cost.** A node that only the gateways reach, and no worker or coordinator, is unpaid after 10 minutes. An unserving node is overdue one retry later.

@@ -11,4 +11,14 @@ sample also prevents garbage collection, so an honest node keeps those pieces.
 
 **Cost.** The control group keeps up to 1,024 challenges for each node that is disqualified in that way during its exit.
 
-**Remaining.** A node that is not exiting still loses its pending challenges with its disqualification. If repair has replaced all of its pieces, nothing is left to ask it.
+## Nodes that are not exiting
+
+Such a node lost its pending challenges with its disqualification. A reinstatement also asked only for the failures of the last 48 hours before it, so a suspended node could
+outwait them offline. Once repair had replaced its pieces, nothing was left to ask.
+
+**Fix.** From feature version 5, a retired or absent node keeps its pending challenges, whose clocks restart. They prevent garbage collection, and are scored as usual after a
+reinstatement. Failures that still violate a rule must be proven at any age.
+
+**Tests.** `TestReinstatedNodeMustAnswerItsPendingChallenges` and `TestSuspendedNodeThatStaysOfflineMustStillProveItsFailures`.
+
+**Cost.** The control group keeps up to 32 challenges, about 5 kB by calculation, for each node that has vanished.

@@ -14,10 +14,19 @@ import (
 // fraction of its reads that it may leave unserved anyway, so alternating gains it nothing.
 const renewalDivisor = 30
 
+// isPayDeferred is fleet.Facts.IsPayDeferred. feature.Version4 also defers the pay of an unserving node that is overdue.
+func isPayDeferred(facts fleet.Facts, featureVersion uint32) bool {
+	if featureVersion == feature.Version4 && facts.HasAny(fleet.Unserving) && !facts.IsPaid() {
+		return (facts &^ (fleet.Unserving | fleet.ContainmentOverdue)).IsPaid()
+	}
+	return featureVersion >= feature.Version4 && facts.IsPayDeferred()
+}
+
 // advanceDeferral adds the time since the last call to the deferral of alias, if the facts before deferred its
 // pay. That time earns for the holdings of the last sample.
 func (state *State) advanceDeferral(change *control.Change, alias ids.NodeAlias, before, after fleet.Facts) {
-	if change.FeatureVersion < feature.Version4 || !before.IsPayDeferred() && !after.IsPayDeferred() {
+	wasDeferred := isPayDeferred(before, change.FeatureVersion)
+	if !wasDeferred && !isPayDeferred(after, change.FeatureVersion) {
 		return
 	}
 	now := change.Time.Milliseconds()
@@ -26,7 +35,7 @@ func (state *State) advanceDeferral(change *control.Change, alias ids.NodeAlias,
 			meter.Deferral = &ledgerpb.Deferral{UpdatedAt: now}
 		}
 		deferral := meter.Deferral
-		if elapsed := now - deferral.UpdatedAt; elapsed > 0 && before.IsPayDeferred() {
+		if elapsed := now - deferral.UpdatedAt; elapsed > 0 && wasDeferred {
 			held := holding{meter.PieceCount, meter.PieceBytes}
 			deferral.Milliseconds += elapsed
 			deferral.Entry = state.accumulator.accrueEntry(deferral.Entry, held, uint64(elapsed), getNodeRate(change))

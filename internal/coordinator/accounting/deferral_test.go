@@ -65,7 +65,7 @@ func TestDeferredPayIsReleasedOnlyByATimelyRecovery(t *testing.T) {
 		"beyond the limit": {[]span{{0, hour}, {unserving, day + time.Second}}, hour},
 		"an outage":        {[]span{{unserving, hour}, {unserving | fleet.Offline, 2 * day}, {unserving, hour}}, 2 * hour},
 		"a suspension":     {[]span{{unserving | fleet.Suspended, hour}}, 0},
-		"also overdue":     {[]span{{unserving, hour}, {unserving | fleet.ContainmentOverdue, hour}}, 2 * hour},
+		"also overdue":     {[]span{{unserving, hour}, {unserving | fleet.ContainmentOverdue, hour}}, hour},
 		"only overdue":     {[]span{{fleet.ContainmentOverdue, hour}}, 0},
 		"a mass failure":   {[]span{{unserving | fleet.PayProtected, 3 * day}, {unserving, hour}}, 3*day + hour},
 		"not yet renewed":  {[]span{{unserving, day}, {0, 29 * hour}, {unserving, hour}}, day + 29*hour},
@@ -137,4 +137,12 @@ func TestRestoredDeferralIsNotPaidAfterALaterStatement(t *testing.T) {
 	f.setFacts(0)
 	f.recordAfter(time.Hour)
 	f.requireMeteredTime(getNodeParty(1), 2*MillisecondsPerHour)
+}
+
+func TestOverdueNodeIsUnpaidAlsoWhileItIsUnserving(t *testing.T) {
+	for _, facts := range []fleet.Facts{fleet.Unserving, fleet.Unserving | fleet.PayProtected} {
+		if paidTime := measureEarnedTime(t, []span{{facts | fleet.ContainmentOverdue, time.Hour}}, 1); paidTime > 0 {
+			t.Errorf("paid time with facts %b is %s, expected 0", facts, paidTime)
+		}
+	}
 }

@@ -184,6 +184,7 @@ func (attempt *reportedAttempt) collectEvidence(
 		answer:    attempt.Outcome,
 		cause:     cause,
 		isOverdue: pending != nil && pending.Overdue || needsEarlyCheck,
+		isEarly:   needsEarlyCheck && !pending.Overdue,
 		expiry:    attempt.nodeReputation.ClassifyRetry(policy, attempt.challenge.ID, timeout),
 		fallback:  fallback,
 	}

@@ -54,6 +54,8 @@ type evidence struct {
 	// isOverdue is reputation.PendingChallenge.Overdue. For a node with fleet.Unserving it holds from
 	// half of that age, so that a proof to a coordinator stops the clocks before it is overdue.
 	isOverdue bool
+	// isEarly is set while isOverdue holds only for that reason.
+	isEarly bool
 	// expiry is the failure with which an expired pending challenge ends, and otherwise
 	// reputation.OutcomeUnanswered.
 	expiry   reputation.Outcome
@@ -127,7 +129,9 @@ func applyDecision(result decision, known evidence) (outcome reputation.Outcome,
 		return known.answer, known.cause != causeCluster && known.cause != causeWorker
 	case decisionTimedOut, decisionNeedsRouteCheck, decisionNeedsConfirmation:
 		// Only a timeout that the coordinators have confirmed advances the clock of a verdict.
-		return reputation.OutcomeUnanswered, !known.kind.decidesVerdict()
+		// An overdue node loses its deferred pay, so that clock waits for the route check, also at a new leader.
+		awaitsRouteCheck := known.isEarly && !known.fallback.hasAttempted && known.cause != causeOffline
+		return reputation.OutcomeUnanswered, !known.kind.decidesVerdict() && !awaitsRouteCheck
 	case decisionAnsweredToCoordinator:
 		return known.fallback.answer, true
 	case decisionExpired:

@@ -60,13 +60,7 @@ func TestReinstatedExitMustProveItsSample(t *testing.T) {
 		_, err := h.service.SetSuspension(h.t.Context(), &auditpb.ChangeSuspension{Alias: uint32(subject), Suspend: true})
 		testcheck.RequireNoError(h.t, err)
 	}
-	retireNode := func(h *harness) {
-		h.setOffline(true)
-		h.proposeOperator(&controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_RetireNodes{
-			RetireNodes: &controlpb.RetireNodes{Aliases: []uint32{uint32(subject)}},
-		}})
-		h.setOffline(false)
-	}
+	retireNode := (*harness).retireSubject
 	discloseSample := func(h *harness) {
 		testcheck.RequireNoError(h.t, h.service.DiscloseExitSamples(h.t.Context(), []ids.NodeAlias{subject}))
 	}

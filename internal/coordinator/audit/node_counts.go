@@ -32,7 +32,6 @@ func (service *Service) countNodes(
 	for node := range view.Nodes.AllNodes() {
 		nodeReputation, issuedCount := service.config.State.GetNode(node.Alias)
 		status.IssuedChallenges += uint64(issuedCount)
-		status.OwedChallenges += uint64(len(nodeReputation.Pending))
 		if nodeReputation.Status != reputation.StatusGood && now.Sub(nodeReputation.StatusChangedAt) <= verdictWindow {
 			status.RecentVerdicts++
 		}
@@ -41,6 +40,7 @@ func (service *Service) countNodes(
 			continue
 		}
 		memberCount++
+		status.OwedChallenges += uint64(len(nodeReputation.Pending))
 		if node.Facts&(fleet.Unserving|fleet.Offline|fleet.Suspended) == fleet.Unserving {
 			status.UnservingNodes++
 		}

@@ -80,14 +80,12 @@ func (service *Service) drawNodeSample(ctx context.Context, current *term, alias
 // listFailedPieces returns the uncleared failures of alias, also those that repair has replaced. It
 // omits a piece that repair has stored on the node again.
 func (service *Service) listFailedPieces(ctx context.Context, alias ids.NodeAlias) ([]*auditpb.Stripe, error) {
-	disqualifiedAt := service.config.State.GetReputation(alias).StatusChangedAt
 	policy, _ := service.getPolicy()
+	evidenceStart := service.config.State.GetReputation(alias).GetEvidenceStart(policy)
 	failures, err := service.listUnclearedFailures(ctx, alias)
 	var stripes []*auditpb.Stripe
 	for _, failure := range failures {
-		// Older failures are bit rot that had no part in the verdict.
-		isRecent := disqualifiedAt.Sub(failure.Time) <= reputation.FailureWindow+policy.DisqualifyDelay
-		if isRecent && !failure.IsStoredAgain {
+		if failure.Time >= evidenceStart && !failure.IsStoredAgain {
 			stripes = append(stripes, auditpb.NewStripe(alias, failure.Challenge))
 		}
 	}

@@ -147,7 +147,8 @@ func TestRepeatedServiceReportCountsOnce(t *testing.T) {
 	}
 }
 
-// Whatever the node serves to others, its pay is neither lost nor earned before a worker reaches it.
+// Whatever the node serves to others, its pay is neither lost nor earned before a worker reaches it. It is overdue,
+// and so unpaid, only if it answers no coordinator either.
 func TestPayOfANodeThatNoWorkerReachesIsDeferred(t *testing.T) {
 	for _, fallbackOutcome := range []reputation.Outcome{reputation.OutcomePassed, reputation.OutcomeUnanswered} {
 		t.Run(fallbackOutcome.String(), func(t *testing.T) {
@@ -158,7 +159,11 @@ func TestPayOfANodeThatNoWorkerReachesIsDeferred(t *testing.T) {
 			runWithPayCheck := func(duration time.Duration, mayBePaid bool) {
 				h.runWorkers(duration, func() {
 					h.waitForFallbackAttempts()
-					if facts := h.getFacts(subject); !facts.IsPayDeferred() && (!mayBePaid || !facts.IsPaid()) {
+					facts := h.getFacts(subject)
+					if fallbackOutcome == reputation.OutcomeUnanswered {
+						facts &^= fleet.ContainmentOverdue
+					}
+					if !facts.IsPayDeferred() && (!mayBePaid || !facts.IsPaid()) {
 						t.Fatalf("facts are %b, expected deferred pay", facts)
 					}
 				}, worker, gateway)
@@ -171,6 +176,10 @@ func TestPayOfANodeThatNoWorkerReachesIsDeferred(t *testing.T) {
 				runWithPayCheck(2*time.Minute, false)
 			}
 			h.requireUnhealthy(isSubject)
+			isOverdue := h.getFacts(subject).HasAny(fleet.ContainmentOverdue)
+			if expected := fallbackOutcome == reputation.OutcomeUnanswered; isOverdue != expected {
+				t.Fatalf("overdue is %t, expected %t", isOverdue, expected)
+			}
 			worker.isUnrouted = nil
 			runWithPayCheck(10*time.Minute, true)
 			h.requireEveryNodeEligible()

@@ -86,8 +86,9 @@ func (service *Service) AnswersNoAudit(alias ids.NodeAlias) bool {
 // HasUnexpiredAbsence reports whether the oldest pending challenge of alias is younger than
 // node.offline_disqualify_after. Unlike the time of an outage, its age omits the faults of the cluster.
 func (service *Service) HasUnexpiredAbsence(alias ids.NodeAlias) bool {
-	pending := service.config.State.GetReputation(alias).Pending
-	if len(pending) == 0 {
+	nodeReputation := service.config.State.GetReputation(alias)
+	pending := nodeReputation.Pending
+	if len(pending) == 0 || nodeReputation.Status == reputation.StatusDisqualified {
 		return false
 	}
 	policy, _ := service.getPolicy()

@@ -106,7 +106,7 @@ func (facts Facts) IsPaid() bool {
 }
 
 // IsPayDeferred reports whether the node is unpaid only because it is unserving, and so earns for its pieces
-// if it recovers in time. The same fault can have made a challenge overdue.
+// if it recovers in time.
 func (facts Facts) IsPayDeferred() bool {
-	return facts.HasAny(Unserving) && !facts.IsPaid() && (facts &^ (Unserving | ContainmentOverdue)).IsPaid()
+	return facts.HasAny(Unserving) && !facts.IsPaid() && (facts &^ Unserving).IsPaid()
 }

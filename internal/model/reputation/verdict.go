@@ -99,14 +99,40 @@ func (record *Record) Disqualify(now clustertime.Time, reason string) {
 	}
 }
 
-// DisqualifyWithoutVerdict is Disqualify for an absent or retired node. From feature.Version5 an exit keeps its drawn
-// sample, because no later draw has the pieces that have moved. The node must prove it after Overturn.
+// DisqualifyWithoutVerdict is Disqualify for an absent or retired node. From feature.Version5 the node keeps its pending
+// challenges, and an exit its drawn sample, because no later draw has the pieces that have been replaced. The node must
+// answer them after Overturn, with restarted clocks.
 func (record *Record) DisqualifyWithoutVerdict(policy *Policy, now clustertime.Time, reason string) {
+	pendingChallenges := record.Pending
 	sample := record.Sample
 	record.Disqualify(now, reason)
-	if policy.FeatureVersion >= feature.Version5 && record.ExitPieceCount > 0 && sample.Size > 0 {
+	if policy.FeatureVersion < feature.Version5 {
+		return
+	}
+	record.Pending = pendingChallenges
+	for index := range record.Pending {
+		pending := &record.Pending[index]
+		pending.Age = 0
+		pending.OnlineAge = 0
+		pending.Overdue = false
+	}
+	if record.ExitPieceCount > 0 && sample.Size > 0 {
 		record.Sample = sample
 	}
+}
+
+// GetEvidenceStart returns the time from which failures stand against a disqualified node. Older ones are bit rot. A
+// node that has violated a rule gains nothing by staying offline until it is disqualified for that.
+func (record *Record) GetEvidenceStart(policy *Policy) clustertime.Time {
+	start := record.StatusChangedAt.Add(-FailureWindow - policy.DisqualifyDelay)
+	if record.Score == 0 || len(record.Failures) == 0 {
+		return start
+	}
+	lastFailureAt := record.Failures[len(record.Failures)-1].Time
+	if record.findViolation(policy, ScoreLimit, lastFailureAt) == "" {
+		return start
+	}
+	return min(start, lastFailureAt.Add(-FailureWindow))
 }
 
 // Suspend suspends the node until Reinstate. It also holds a suspension by verdict,
