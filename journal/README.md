@@ -81,6 +81,7 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [Stalled call streams](call-stream-stalls.md) | Why did one connection hang for 20 s? |
 | | [Fitness to lead](fitness-to-lead.md) | What happens to a slow or partly reachable leader? |
 | | [Replica recovery](replica-recovery.md) | When may a restarted replica vote? |
+| | [Partial polls](partial-polls.md) | How does a bare majority admit a restarted voter? |
 | | [Zones](zones.md) | How does the metadata survive the loss of a data centre? |
 | | [Automatic replacement](automatic-replacement.md) | When do others take over a coordinator's replicas? |
 | | [Storage faults](coordinator-storage-faults.md) | What happens on a full or corrupt disk? |

@@ -1,7 +1,7 @@
 # Replica recovery
 
 **Decision.** A restarted replica neither votes nor answers until a leader has committed an entry without it, or every other member has
-reported its log. An override now also starts a [cluster incarnation](cluster-incarnation.md). What this page says of an override's
+reported its log. [Half of the voters suffice](partial-polls.md) once a group with a bare majority has demoted an unreachable one. An override now also starts a [cluster incarnation](cluster-incarnation.md). What this page says of an override's
 epoch, time and tests was later replaced by [one order of histories](bugs/operator-5-excluded-coordinator-overwrites-override.md).
 
 ## Problem

@@ -1232,8 +1232,10 @@ type PollReply struct {
 	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The later configurations in the sender's log, of which it does not know whether they are committed.
 	LaterConfigurations []*Configuration `protobuf:"bytes,11,rep,name=later_configurations,json=laterConfigurations,proto3" json:"later_configurations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender has lost nothing, follows no leader, and has no configuration in its log after the one above.
+	IsAuthoritative bool `protobuf:"varint,12,opt,name=is_authoritative,json=isAuthoritative,proto3" json:"is_authoritative,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -1341,6 +1343,13 @@ func (x *PollReply) GetLaterConfigurations() []*Configuration {
 		return x.LaterConfigurations
 	}
 	return nil
+}
+
+func (x *PollReply) GetIsAuthoritative() bool {
+	if x != nil {
+		return x.IsAuthoritative
+	}
+	return false
 }
 
 // Grant tells a restarted replica that an entry proposed after its Poll was
@@ -1562,8 +1571,10 @@ type Configuration struct {
 	Replicas      []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The members that have had no replica since the override that started the epoch, or since theirs was lost.
 	AbsentMembers []string `protobuf:"bytes,6,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The voters are those that the demotion of an unreachable one has left. From feature version 5 on.
+	AllowsPartialPoll bool `protobuf:"varint,7,opt,name=allows_partial_poll,json=allowsPartialPoll,proto3" json:"allows_partial_poll,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -1636,6 +1647,13 @@ func (x *Configuration) GetAbsentMembers() []string {
 		return x.AbsentMembers
 	}
 	return nil
+}
+
+func (x *Configuration) GetAllowsPartialPoll() bool {
+	if x != nil {
+		return x.AllowsPartialPoll
+	}
+	return false
 }
 
 type Member struct {
@@ -2420,7 +2438,7 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1f\n" +
 	"\vneeds_grant\x18\x04 \x01(\bR\n" +
 	"needsGrant\x12%\n" +
-	"\x0eoverride_epoch\x18\x05 \x01(\x04R\roverrideEpoch\"\xa7\x03\n" +
+	"\x0eoverride_epoch\x18\x05 \x01(\x04R\roverrideEpoch\"\xd2\x03\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
@@ -2435,7 +2453,8 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\x0eoverride_epoch\x18\t \x01(\x04R\roverrideEpoch\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12X\n" +
-	"\x14later_configurations\x18\v \x03(\v2%.nimbara.replication.v1.ConfigurationR\x13laterConfigurations\"\x87\x01\n" +
+	"\x14later_configurations\x18\v \x03(\v2%.nimbara.replication.v1.ConfigurationR\x13laterConfigurations\x12)\n" +
+	"\x10is_authoritative\x18\f \x01(\bR\x0fisAuthoritative\"\x87\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -2454,14 +2473,15 @@ const file_replicationpb_replication_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12G\n" +
 	"\n" +
 	"transition\x18\x05 \x01(\x0e2'.nimbara.replication.v1.VoterTransitionR\n" +
-	"transition\"\xdb\x01\n" +
+	"transition\"\x8b\x02\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12&\n" +
 	"\x0fnext_replica_id\x18\x04 \x01(\x04R\rnextReplicaId\x12;\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1f.nimbara.replication.v1.ReplicaR\breplicas\x12%\n" +
-	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\"\xc8\x01\n" +
+	"\x0eabsent_members\x18\x06 \x03(\tR\rabsentMembers\x12.\n" +
+	"\x13allows_partial_poll\x18\a \x01(\bR\x11allowsPartialPoll\"\xc8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12@\n" +

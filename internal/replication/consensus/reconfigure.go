@@ -93,6 +93,8 @@ func (g *group) reconfigure() {
 	encodeStep := encodeConfigurationEntry
 	if isJoint(g.applied.Configuration) {
 		encodeStep = encodeJointEndEntry
+	} else if countVoters(next) != countVoters(g.applied.Configuration) {
+		next.AllowsPartialPoll = false
 	}
 	g.processReady()
 	if l := g.leadership; l != nil && g.appendAsLeader(encodeStep(next)) {
@@ -136,7 +138,10 @@ func (g *group) planConfiguration() *pb.Configuration {
 			return next
 		}
 	}
-	return g.planVoterChange()
+	if next := g.planVoterChange(); next != nil {
+		return next
+	}
+	return g.planUnreachableDemotion()
 }
 
 // planJointEnd lets a leader that is being demoted hand over first, unless it has become an intended voter again.

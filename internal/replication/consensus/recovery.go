@@ -115,6 +115,7 @@ func (g *group) describeLog() *pb.PollReply {
 	reply := &pb.PollReply{
 		ReplicaId: g.replicaID, LastIndex: g.synced.index, LastTerm: g.synced.term, Term: g.term, Epoch: g.epoch,
 		IsLeader: g.role == raft.StateLeader, Configuration: g.getCommittedConfiguration(),
+		IsAuthoritative: g.isAuthoritative(),
 	}
 	if len(g.pendingWrites) == 0 {
 		reply.OverrideEpoch = g.getOverrideEpoch()
@@ -208,9 +209,10 @@ func (n *Node) isLeavingSinceStart(member string) bool {
 // lead: such a leader may count acknowledgements that were lost. A replica that has joined
 // an override may be about to end the history.
 func (g *group) listUnanswered(configuration *pb.Configuration, replies map[string]*pb.PollReply) []string {
+	isSufficient := isPartialPollSufficient(configuration, replies)
 	return slices.DeleteFunc(g.listPolledMembers(configuration), func(member string) bool {
 		reply := replies[member]
-		return reply != nil && !reply.IsLeader && reply.OverrideEpoch == 0
+		return (isSufficient || reply != nil && !reply.IsLeader) && reply.GetOverrideEpoch() == 0
 	})
 }
 
@@ -257,6 +259,10 @@ func (g *group) completePoll(configuration *pb.Configuration, replies map[string
 		if isVoter && getLastEntry(reply).compare(bestLog) > 0 {
 			bestLog = getLastEntry(reply)
 		}
+	}
+	if configuration.AllowsPartialPoll {
+		// A voter that has not answered may still lead, and count acknowledgements that the replica has lost.
+		highestTerm++
 	}
 	r.phase = phasePolled
 	r.bestLog = bestLog

@@ -100,6 +100,9 @@ func (p *process) checkRead(
 	s := p.simulation
 	p.run(func() {
 		history := s.histories[group]
+		if p.epochs[group] > history.epoch {
+			history = p.getHistory(group) // A follower can answer before the first leader of an epoch has applied its entry.
+		}
 		requiredIndex := history.current.state.Index
 		startRead(p.node, group, func(_ any, err error) {
 			if err != nil {

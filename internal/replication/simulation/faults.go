@@ -118,6 +118,7 @@ func (s *simulation) injectDiskStall(target *member, duration time.Duration) boo
 
 // damageDisk enforces the fault model: fewer than half of the replicas have lost
 // data at any time. Beyond that, no protocol can keep every acknowledged entry.
+// While a voter is demoted, the last of those losses can cost the quorum, but no entry.
 func (s *simulation) damageDisk(target *member, duration time.Duration, damage func()) bool {
 	damagedCount := 0
 	for _, member := range s.members {
@@ -125,13 +126,21 @@ func (s *simulation) damageDisk(target *member, duration time.Duration, damage f
 			damagedCount++
 		}
 	}
-	if damagedCount > s.parameters.replicaCount/2 {
+	damageLimit := s.parameters.replicaCount / 2
+	if s.hasDemotedVoter() && !s.parameters.mayLoseQuorum {
+		damageLimit--
+	}
+	if damagedCount > damageLimit {
 		return false
 	}
 	s.injectCrash(target, duration)
 	target.isDamaged = true
 	damage()
 	return true
+}
+
+func (s *simulation) hasDemotedVoter() bool {
+	return slices.ContainsFunc(s.histories, func(h *history) bool { return h.current.state.Configuration.AllowsPartialPoll })
 }
 
 func (s *simulation) injectWipe(target *member, duration time.Duration) bool {
@@ -161,6 +170,9 @@ func (s *simulation) clearDamage() {
 		member.isDamaged = member.isDamaged && slices.ContainsFunc(s.histories, func(h *history) bool {
 			configuration := h.current.state.Configuration
 			voterCount := 0
+			if configuration.AllowsPartialPoll {
+				voterCount++ // The demoted voter counts, because a quorum has kept its size.
+			}
 			for _, replica := range configuration.Replicas {
 				if replica.Member == member.name && !member.hasRecovered(h.group, replica) {
 					return true

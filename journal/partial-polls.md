@@ -1,0 +1,48 @@
+# Partial polls
+
+**Decision.** If exactly three of five voters have been connected for 10 s, the leader demotes one of the other two through a joint configuration. In the
+configuration that results, a restarted replica's [poll](replica-recovery.md) is complete once two active voters without a leader have answered.
+
+## Problem (K28)
+
+With a zone down, three voters A, B and C run. After C restarts, A and B are no quorum for a grant, and D and E cannot answer a poll. Every group stalled until the
+zone returned or was replaced. The wait is needed while C, D and E are a quorum: C may have forgotten that it committed entries with them.
+
+Without D's vote, a quorum is three of four, and so includes A or B. Those two have lost nothing, so they hold every committed entry.
+
+## Options
+
+A review prototyped these in the simulation, with frequent rollbacks, wipes and partitions.
+
+| Variant | Seeds | Lost a committed entry |
+|---|---|---|
+| Partial poll with an odd number of voters | 400 | 36 |
+| Demotion in a single step | 200 | 1 |
+| Joint demotion | 2,000 | 0, but two seeds ended in a message loop |
+
+A single step fails because Raft applies a configuration only once it is committed: C can hold the entry, and still win an election with D and E.
+
+The implementation differs from that prototype in three ways.
+
+- **Only a demotion permits a partial poll** (`Configuration.allows_partial_poll`). The prototype accepted any even number of voters, which includes those that a
+  single step leaves during a move.
+- **The restarted replica adopts the next term.** E may lead without having answered, and count an acknowledgement that C has lost. If C followed E in that
+  term, it would become active without an entry that E then commits with A. If E lost the entry later too, B and C would complete its poll, and the three
+  would elect B. This came from reasoning; no seed has shown it.
+- **A voter that follows a leader does not count.** That leader can send a grant, and the next term would depose it without need.
+
+## Verification
+
+`TestGuaranteesHoldWhileAVoterIsDemoted` adds long outages of two voters to the random faults, with zones, replacements, membership changes and overrides.
+SEEDS
+
+On five separate processes with 128 shards and one zone killed, writes resumed 5.0, 5.6 and 5.4 s after a restart of each other coordinator. Before, none
+succeeded in 40 s. The voters were complete again 1.3 s after the zone's return.
+
+## Cost
+
+While D is demoted, C, D and E are no quorum. So if A and B fail after the zone has returned but before D has caught up, the group waits for one of them. If both have
+lost their disks, it needs an override, which loses nothing because C has every entry. The simulation's fault model therefore damages one disk fewer while a voter is
+demoted, except in the seeds that check only safety. With three replicas the same cost would follow from one disk, so they do not demote.
+
+A restart in the first 12 s of an outage, two restarts at once, and a cold start with a dead member still wait.
