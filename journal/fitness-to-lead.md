@@ -265,4 +265,4 @@ A coordinator receives about three shards a second at most, and none while any o
 - Only gateways and workers report their links. A Go client that cannot reach one coordinator cannot use that coordinator's groups.
 - With fewer replicas than coordinators, a shard can move only among its replicas, so the loads may stay uneven by a shard or two.
 - Bad links from gateways or workers make at most a minority of the coordinators unfit, and no link counts as slow while only two coordinators answer.
-- A coordinator that restarts while its links are delayed by less than 200 ms takes that delay for distance.
+- If either end of a link restarts while it is delayed by less than 200 ms, both take that delay for distance.

@@ -4,4 +4,8 @@
 
 **Cause.** A link's distance is the shortest round trip since the process started. Restarted peers measure the new one, so the two ends disagree.
 
-**Open.** No fix has been tried. `TestRestartsAfterARouteChangeMakeNoMemberUnfit` is expected to fail.
+**Fix.** A coordinator discards a link's distance when the peer restarts, so both ends measure it from the same time. That also covers a peer that has moved.
+
+**Cost.** A delay below 200 ms on all links of one coordinator counts as distance once half of its peers have restarted, as it did after its own restart.
+
+**Test.** `TestRestartsAfterARouteChangeMakeNoMemberUnfit`.

@@ -15,7 +15,7 @@ const (
 	roundTripSampleCount = 8
 )
 
-// link is what probes have measured about one peer. It outlives the peer's restarts.
+// link is what probes have measured about one peer.
 type link struct {
 	latency.Link
 	// pendingProbes holds the send times of the unanswered probes, oldest first.
@@ -31,7 +31,7 @@ func (n *Node) reopenLink(member string, hasRestarted bool) {
 		n.links[member] = &link{}
 	}
 	if hasRestarted {
-		n.links[member].DiscardSamples()
+		n.links[member].Link = latency.Link{} // The member measures the distance anew, and both ends must agree.
 	}
 	n.links[member].pendingProbes = nil
 	n.sendProbe(member)

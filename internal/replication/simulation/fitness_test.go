@@ -524,3 +524,24 @@ func TestMemberThatReadsItsRowsSlowlyLeadsNothing(t *testing.T) {
 		})
 	})
 }
+
+func TestRestartsAfterARouteChangeMakeNoMemberUnfit(t *testing.T) {
+	runScenario(t, 3, 3, 2, func(s *simulation) {
+		s.advance(adaptationTimeout)
+		for _, member := range s.members {
+			member.degradation.sendDelay = 40 * time.Millisecond
+		}
+		s.advance(adaptationTimeout)
+		if s.members[2].hasProblem(fitness.CauseSlowNetwork) {
+			failf("%s reports a slow network before the restarts, expected no problem", s.members[2].name)
+		}
+		for _, member := range s.members[:2] {
+			s.injectCrash(member, 0)
+			s.advance(adaptationTimeout)
+		}
+		s.advance(alertTimeout)
+		if s.members[2].hasProblem(fitness.CauseSlowNetwork) {
+			failf("%s reports a slow network after the restarts of its peers, expected no problem", s.members[2].name)
+		}
+	})
+}

@@ -97,9 +97,8 @@ func TestOutageDemotesNoVoterWithoutNeed(t *testing.T) {
 	}
 }
 
-// The leader counts an acknowledgement that its sender has lost. If the sender became active under that leader,
-// it would vouch for a log without the entry when the leader itself restarts with an old disk.
-func TestPartialPollEndsTheTermOfALeaderThatDidNotAnswer(t *testing.T) {
+// runWithFourWorkingVoters demotes one of five voters, which stays stopped.
+func runWithFourWorkingVoters(t *testing.T, scenario func(s *simulation, leader *member, followers []*member)) {
 	runSeeds(t, 3, func(config Config) (Report, error) {
 		s := newReliableSimulation(config, 5, 1)
 		s.isUpgraded = true
@@ -109,25 +108,39 @@ func TestPartialPollEndsTheTermOfALeaderThatDidNotAnswer(t *testing.T) {
 			s.members[0].crash()
 			s.members[1].crash()
 			s.advance(demotionTimeout)
-			s.members[slices.IndexFunc(s.members, func(m *member) bool {
-				return slices.Contains(s.listVoters(ids.ControlGroup), m)
-			})].start()
+			for _, voter := range s.listVoters(ids.ControlGroup) {
+				voter.start()
+			}
 			s.advance(10 * time.Second)
-
-			leader := s.listLeaders(ids.ControlGroup)[0]
-			_, term := leader.node.GetLeader(ids.ControlGroup)
-			followers := slices.DeleteFunc(s.listVoters(ids.ControlGroup), func(m *member) bool { return m == leader.member })
-			restarted := followers[0]
-			s.injectPause(leader.member, time.Hour)
-			s.network.admitMessage = func(_ *process, message consensus.Message) bool {
-				return message.Raft.GetType() != raftpb.MsgPreVote
-			}
-			s.injectCrash(restarted, 0)
-			s.advance(3 * time.Second)
-			if _, adoptedTerm := restarted.process.node.GetLeader(ids.ControlGroup); adoptedTerm <= term {
-				failf("the restarted voter has term %d, expected more than the silent leader's %d", adoptedTerm, term)
-			}
+			leader := s.listLeaders(ids.ControlGroup)[0].member
+			scenario(s, leader, slices.DeleteFunc(s.listVoters(ids.ControlGroup), func(m *member) bool { return m == leader }))
 		})
+	})
+}
+
+// The leader may count an acknowledgement that its sender has lost. If the sender became active under that leader,
+// it would report a log without the entry as authoritative.
+func TestPartialPollEndsTheTermOfALeaderThatDidNotAnswer(t *testing.T) {
+	runWithFourWorkingVoters(t, func(s *simulation, leader *member, followers []*member) {
+		_, term := leader.process.node.GetLeader(ids.ControlGroup)
+		s.injectPause(leader, time.Hour)
+		s.network.admitMessage = func(_ *process, message consensus.Message) bool {
+			return message.Raft.GetType() != raftpb.MsgPreVote
+		}
+		s.injectCrash(followers[0], 0)
+		s.advance(3 * time.Second)
+		if _, adoptedTerm := followers[0].process.node.GetLeader(ids.ControlGroup); adoptedTerm <= term {
+			failf("the restarted voter has term %d, expected more than the silent leader's %d", adoptedTerm, term)
+		}
+	})
+}
+
+func TestRestartedVotersDoNotCompleteEachOthersPolls(t *testing.T) {
+	runWithFourWorkingVoters(t, func(s *simulation, leader *member, followers []*member) {
+		leader.crash()
+		s.injectCrash(followers[0], 0)
+		s.injectCrash(followers[1], 0)
+		s.expectNoLeaderFor(20*time.Second, "waiting for a poll reply")
 	})
 }
 
@@ -146,6 +159,24 @@ var bareMajorityFaults = []fault{
 	}},
 }
 
+// injectForgottenQuorum lets target work with one side of a partition, and then meet the other side with its earlier disk.
+func (s *simulation) injectForgottenQuorum(target *member, duration time.Duration) bool {
+	others := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m == target })
+	s.random.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
+	earlierDisk := target.disk.clone()
+	clear(s.network.blockedUntil)
+	s.partitionMembers(others[:len(others)/2], time.Hour)
+	s.advance(2*time.Second + duration)
+	isDamaged := s.damageDisk(target, 0, func() { target.disk = earlierDisk })
+	if s.random.IntN(2) == 0 {
+		s.injectCrash(choose(s.random, others...), 0)
+	}
+	clear(s.network.blockedUntil)
+	s.partitionMembers(others[len(others)/2:], 4*time.Second+duration)
+	s.advance(4 * time.Second)
+	return isDamaged
+}
+
 func (s *simulation) chooseMinority() []*member {
 	voters := s.listVoters(s.chooseGroup())
 	s.random.Shuffle(len(voters), func(left, right int) { voters[left], voters[right] = voters[right], voters[left] })
@@ -156,6 +187,7 @@ func (s *simulation) chooseMinority() []*member {
 func (s *simulation) runBareMajorityFaults(hasOverrides bool) {
 	candidates := slices.Concat(faults, bareMajorityFaults, slices.Repeat([]fault{
 		{"rollback", (*simulation).injectRollback}, {"crash", (*simulation).injectCrash},
+		{"forgotten_quorum", (*simulation).injectForgottenQuorum},
 	}, 3))
 	if hasOverrides {
 		candidates = slices.DeleteFunc(candidates, func(f fault) bool { return f.name == "membership_change" })
@@ -202,5 +234,5 @@ func TestGuaranteesHoldWhileAVoterIsDemoted(t *testing.T) {
 			}
 		})
 	})
-	expectCoverage(t, total, "demoted_voter_seconds", "fault_rollback", "histories_forked", "writes_acknowledged")
+	expectCoverage(t, total, "demoted_voter_seconds", "fault_forgotten_quorum", "histories_forked", "writes_acknowledged")
 }
