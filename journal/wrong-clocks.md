@@ -30,7 +30,7 @@ the process, or meets one from outside. A model searched the production code for
 | Coordinator | Certificates of clients and peers | Behind: expired ones were accepted. Far ahead: every new connection with a role failed | The majority's time |
 | Coordinator | Time and order of the admin log | Behind: `admin log` omitted the change as too old | The majority's time |
 | Coordinator | Dates of objects, accounting months, [shown dates](wall-clock-dates.md) | None: already the majority's | |
-| Coordinator | Keys, join tokens, orders, tickets | None: replicated time | |
+| Coordinator | Keys, join tokens, orders, tickets | None: replicated time | Keys and tokens [also end](bugs/rotation-6-key-outlives-its-expiry-date.md) by the majority's time |
 | Coordinator | Age of its last quorum read | A jump ahead refuses requests until the next read, which starts within 50 ms | Unchanged: it detects a suspended machine |
 | `admin log --since` | Start of the interval | Ahead: changes were omitted | The majority's time |
 | Worker, gateway, client, CLI, new node | Coordinators' certificates; any process's own at its start | Outside their validity: no connection, with an error that has both times. Behind: one that has since expired is accepted | Unchanged, see below |
@@ -53,7 +53,7 @@ the process, or meets one from outside. A model searched the production code for
 
 A node ignores a time at which the certificate of its coordinator is invalid. Otherwise one reply from a cluster with a wrong clock would lock it out for good.
 A node that boots in 1970 accepts a certificate that expired while it was off, as it would with a clock that had stopped. A coordinator has the majority's time
-only once its peers have answered, and a single coordinator is its own majority. Until a gateway's first self-test, a valid date that its own clock refuses gets `403`.
+only once its peers have answered, and a single coordinator is its own majority.
 
 ## Tests
 

@@ -4,4 +4,18 @@
 
 **Cause.** Only the replicated clock ends a key, and it stops without a control leader.
 
-**Open.** No fix has been tried. `TestKeyExpiresByTheWallClockToo` is expected to fail.
+An override also takes that clock back to the survivors' last entry, which revived the keys and join tokens that had expired since.
+
+**Fix.** From feature version 5 a key or a token also stores its date, and ends when either clock has passed. Children inherit both values, and
+comparisons of two keys use the earlier of each. A record from before gets its date at the first change of the clock offset. A command that may set a date first
+records a stale offset, or a key from the first moments after an outage would expire early by its length.
+
+**Rejected.** Shortening every expiry when an outage is recorded writes every key at each failover, and clocks that are briefly ahead would end keys for good.
+Now those keys return with the correction, so revocations and evictions still go by the replicated clock.
+
+**Unchanged.** The grace of the order key stays in replicated time, like the orders that it covers.
+
+**Test.** `TestKeyExpiresByTheWallClockToo`, `TestOutageProlongsNoKeyAndNoToken`, `TestOutageProlongsNoRecordOfVersion4` and
+`TestFirstCommandAfterAnOutageGetsACurrentDate`. `TestRevocationsMatchTheModel` now has outages.
+
+**Cost.** 11 bytes in an expiring record, and a scan of the keys in memory at each change of the offset.

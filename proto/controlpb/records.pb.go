@@ -772,7 +772,9 @@ type JoinToken struct {
 	ExpiresAt int64 `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	CreatedAt int64 `protobuf:"varint,6,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// The owner of the nodes that join, or empty.
-	Owner         string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in AccessKey.
+	ExpiryDate    int64 `protobuf:"varint,8,opt,name=expiry_date,json=expiryDate,proto3" json:"expiry_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +856,13 @@ func (x *JoinToken) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *JoinToken) GetExpiryDate() int64 {
+	if x != nil {
+		return x.ExpiryDate
+	}
+	return 0
 }
 
 type Account struct {
@@ -1094,6 +1103,8 @@ type AccessKey struct {
 	IssuerId string `protobuf:"bytes,14,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
 	// From feature version 5: the operator or another key has rotated this one.
 	IsReplaced bool `protobuf:"varint,15,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// From feature version 5: the Unix nanoseconds that expires_at stood for when it was set. The earlier one applies.
+	ExpiryDate int64 `protobuf:"varint,16,opt,name=expiry_date,json=expiryDate,proto3" json:"expiry_date,omitempty"`
 	// The generation of the master key from which the secret is derived.
 	SecretsGeneration uint32 `protobuf:"varint,30,opt,name=secrets_generation,json=secretsGeneration,proto3" json:"secrets_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1233,6 +1244,13 @@ func (x *AccessKey) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *AccessKey) GetExpiryDate() int64 {
+	if x != nil {
+		return x.ExpiryDate
+	}
+	return 0
 }
 
 func (x *AccessKey) GetSecretsGeneration() uint32 {
@@ -1754,7 +1772,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
 	"RegionRule\x12\x12\n" +
 	"\x04cidr\x18\x01 \x01(\tR\x04cidr\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\xc7\x01\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"\xe8\x01\n" +
 	"\tJoinToken\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
@@ -1764,7 +1782,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x06 \x01(\x03R\tcreatedAt\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\x8e\x04\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\x12\x1f\n" +
+	"\vexpiry_date\x18\b \x01(\x03R\n" +
+	"expiryDate\"\x8e\x04\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1788,7 +1808,7 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"Suspension\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x19\n" +
-	"\bended_at\x18\x02 \x01(\x03R\aendedAt\"\xa3\x04\n" +
+	"\bended_at\x18\x02 \x01(\x03R\aendedAt\"\xc4\x04\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1809,7 +1829,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\x12is_customer_issued\x18\r \x01(\bR\x10isCustomerIssued\x12\x1b\n" +
 	"\tissuer_id\x18\x0e \x01(\tR\bissuerId\x12\x1f\n" +
 	"\vis_replaced\x18\x0f \x01(\bR\n" +
-	"isReplaced\x12-\n" +
+	"isReplaced\x12\x1f\n" +
+	"\vexpiry_date\x18\x10 \x01(\x03R\n" +
+	"expiryDate\x12-\n" +
 	"\x12secrets_generation\x18\x1e \x01(\rR\x11secretsGeneration\"\xa3\x05\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

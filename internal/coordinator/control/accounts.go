@@ -15,7 +15,7 @@ import (
 // MaxBucketsPerKey bounds the list that is searched on every request of the key.
 const MaxBucketsPerKey = 100
 
-// IsKeyValid reports whether key, which may be nil, authenticates requests at now.
+// IsKeyValid reports whether key, which may be nil, authenticates requests at now, unless it has passed its expiry date.
 func IsKeyValid(key *controlpb.AccessKey, now clustertime.Time) bool {
 	return key != nil && !key.Revoked && !hasExpired(key.ExpiresAt, now)
 }
@@ -123,7 +123,7 @@ func validateKeyScope(command *controlpb.CreateKey) error {
 	}
 }
 
-// insertKey gives key the earliest of its own ExpiresAt, the end of its lifetime and the expiry of its parent.
+// insertKey gives key the earliest of its own expiry, the end of its lifetime and the expiry of its parent.
 func (change *Change) insertKey(key *controlpb.AccessKey) error {
 	if err := validateName("access key ID", key.Id); err != nil {
 		return err
@@ -136,9 +136,9 @@ func (change *Change) insertKey(key *controlpb.AccessKey) error {
 		key.SecretsGeneration = uint32(change.GetSecretsGeneration())
 	}
 	if key.Lifetime != 0 {
-		limitExpiry(key, key.CreatedAt+key.Lifetime)
+		change.limitLifetime(key, key.Lifetime)
 	}
-	limitExpiry(key, change.state.GetKey(key.ParentId).GetExpiresAt())
+	change.limitExpiry(key, change.state.GetKey(key.ParentId))
 	change.state.keys.put(change.Store, key)
 	return nil
 }
@@ -168,7 +168,7 @@ func (change *Change) rotateKey(command *controlpb.RotateKey) (uint64, error) {
 }
 
 func (change *Change) newRotatedKey(oldKey *controlpb.AccessKey, command *controlpb.RotateKey) (*controlpb.AccessKey, error) {
-	if !IsKeyValid(oldKey, change.Time) {
+	if !change.isKeyAccepted(oldKey) {
 		return nil, newDenial("rotate access key %q: it is revoked or expired", oldKey.Id)
 	}
 	return &controlpb.AccessKey{

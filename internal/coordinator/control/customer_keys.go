@@ -45,7 +45,7 @@ func newDenial(format string, arguments ...any) error {
 func (change *Change) changeCustomerKey(command *controlpb.ChangeCustomerKey) error {
 	caller := change.state.GetKey(command.CallerId)
 	account := change.state.GetAccount(ids.AccountID(caller.GetAccountId()))
-	if !IsKeyValid(caller, change.Time) || !IsAccountActive(account) {
+	if !change.isKeyAccepted(caller) || !IsAccountActive(account) {
 		return fmt.Errorf("access key %q is revoked or expired: %w", command.CallerId, rpcerror.ErrUnauthenticated)
 	}
 	if account.Suspended {
@@ -90,9 +90,10 @@ func (change *Change) createCustomerKey(caller *controlpb.AccessKey, command *co
 	if !isScopeWithin(key, caller) {
 		return newDenial("the new key would have a permission, a bucket or a prefix outside those of access key %s", caller.Id)
 	}
-	if key.Lifetime != 0 && expiresLater(int64(change.Time)+key.Lifetime, caller.ExpiresAt) {
+	endDate := change.state.ToWallTime(int64(change.Time) + key.Lifetime)
+	if callerDate := change.state.GetExpiryDate(caller); key.Lifetime != 0 && expiresLater(endDate, callerDate) {
 		return newDenial("key lifetime is %s, but access key %s expires in %s", time.Duration(key.Lifetime), caller.Id,
-			time.Duration(caller.ExpiresAt-int64(change.Time)).Truncate(time.Second))
+			time.Duration(key.Lifetime-(endDate-callerDate)).Truncate(time.Second))
 	}
 	key.ParentId = caller.Id
 	return change.insertCustomerKey(caller, key, caller.Id)
@@ -114,7 +115,7 @@ func (change *Change) rotateCustomerKey(caller *controlpb.AccessKey, command *co
 	case isSelfRotation && time.Duration(command.Grace) < minSelfRotationGrace:
 		return newInvalidArgument("the grace of the calling key is %s, expected at least %s; revoke it with the new key",
 			time.Duration(command.Grace), minSelfRotationGrace)
-	case expiresLater(oldKey.ExpiresAt, caller.ExpiresAt):
+	case change.state.outlivesKey(oldKey, caller):
 		return newDenial("access key %s expires after the calling key %s", oldKey.Id, caller.Id)
 	case !change.state.findDescendants(caller)[oldKey.Id]:
 		newKey.ParentId = caller.Id // A revocation of caller must reach each secret that it has learned.
@@ -142,7 +143,7 @@ func (change *Change) insertCustomerKey(caller, key *controlpb.AccessKey, issuer
 		return err
 	}
 	key.IsCustomerIssued = true
-	key.ExpiresAt = caller.ExpiresAt
+	change.limitExpiry(key, caller)
 	key.SecretsGeneration = caller.SecretsGeneration // A thief of that master key must gain no key of the next.
 	if err := change.insertKey(key); err != nil {
 		return err

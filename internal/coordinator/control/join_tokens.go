@@ -52,12 +52,16 @@ func (change *Change) countOutdatedTicket() {
 	change.state.incarnation.storeRecord(change, incarnation)
 }
 
-// CheckJoinToken returns nil if token, which may be nil, admits another node at now.
-func CheckJoinToken(token *controlpb.JoinToken, now clustertime.Time) error {
+// CheckJoinToken returns nil if token, which may be nil, admits another node at now, when the wall clock shows wallUnixNanos.
+func (state *State) CheckJoinToken(token *controlpb.JoinToken, isRejoin bool, now clustertime.Time, wallUnixNanos int64) error {
+	checkTime := state.GetTokenCheckTime(now, isRejoin)
+	if checkTime < now {
+		wallUnixNanos = state.ToWallTime(int64(checkTime))
+	}
 	switch {
 	case token == nil:
 		return fmt.Errorf("the join token is unknown or revoked: %w", rpcerror.ErrPermissionDenied)
-	case hasExpired(token.ExpiresAt, now):
+	case hasExpired(token.ExpiresAt, checkTime), HasPassedExpiryDate(token, wallUnixNanos):
 		return fmt.Errorf("the join token has expired: %w", rpcerror.ErrPermissionDenied)
 	case token.MaxUses != 0 && token.UseCount >= token.MaxUses:
 		return fmt.Errorf("the join token has reached its limit of %d nodes: %w",
@@ -90,6 +94,7 @@ func (change *Change) createJoinToken(command *controlpb.CreateJoinToken) error 
 	}
 	if command.Lifetime != 0 {
 		token.ExpiresAt = int64(change.Time) + command.Lifetime
+		token.ExpiryDate = change.getDateToStore(token)
 	}
 	change.state.joinTokens.put(change.Store, token)
 	change.state.incarnation.observeNewToken(change)

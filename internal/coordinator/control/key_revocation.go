@@ -71,7 +71,7 @@ func (state *State) ListKeysRevokedBy(
 	}
 	keys := state.listRevokedKeys(root, caller.Id)
 	for _, key := range keys {
-		if featureVersion >= feature.Version5 && IsKeyValid(key, now) && expiresLater(key.ExpiresAt, caller.ExpiresAt) {
+		if featureVersion >= feature.Version5 && IsKeyValid(key, now) && state.outlivesKey(key, caller) {
 			return nil, newDenial("the revocation includes a key that expires after the calling key %s", caller.Id)
 		}
 	}

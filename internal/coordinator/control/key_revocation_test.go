@@ -119,11 +119,28 @@ type keyModel struct {
 	successorIDs map[string]string
 	// keptCounts has, for a key that another has rotated, the number of its obtainedIDs at that time.
 	// Those keys outlast its own revocation.
-	keptCounts map[string]int
+	keptCounts  map[string]int
+	statedDates map[string]int64
 }
 
 func (model *keyModel) isValid(id string) bool {
-	return IsKeyValid(model.state.GetKey(id), model.group.GetTime())
+	key := model.state.GetKey(id)
+	return IsKeyValid(key, model.group.GetTime()) && !HasPassedExpiryDate(key, model.getWallTime())
+}
+
+func (model *keyModel) getWallTime() int64 {
+	return model.state.ToWallTime(int64(model.group.GetTime()))
+}
+
+// checkExpiries verifies that no key is accepted after the earliest date that it has ever been given.
+func (model *keyModel) checkExpiries(random *rapid.T) {
+	for _, id := range model.ids {
+		date := selectEarlierExpiry(model.statedDates[id], model.state.GetExpiryDate(model.state.GetKey(id)))
+		model.statedDates[id] = date
+		if date != 0 && date <= model.getWallTime() && model.isValid(id) {
+			random.Fatalf("key %v is valid after its stated date %d", model.state.GetKey(id), date)
+		}
+	}
 }
 
 // propose sends operation as callerID, or as the operator if that is empty.
@@ -189,7 +206,7 @@ func (model *keyModel) revokeKey(random *rapid.T, callerID, id string) {
 	}
 	caller := validKeys[callerID]
 	for _, key := range validKeys {
-		if caller != nil && !model.isValid(key.Id) && (expiresLater(key.ExpiresAt, caller.ExpiresAt) || !isScopeWithin(key, caller)) {
+		if caller != nil && !model.isValid(key.Id) && (model.state.outlivesKey(key, caller) || !isScopeWithin(key, caller)) {
 			random.Fatalf("key %v has revoked %v, which has more rights", caller, key)
 		}
 	}
@@ -199,6 +216,7 @@ func TestRevocationsMatchTheModel(t *testing.T) {
 	rapid.Check(t, func(random *rapid.T) {
 		model := &keyModel{
 			fixture: newKeyFixture(t), obtainedIDs: map[string][]string{}, successorIDs: map[string]string{}, keptCounts: map[string]int{},
+			statedDates: map[string]int64{},
 		}
 		for range 40 {
 			callerIDs := []string{"", "root"}
@@ -223,9 +241,12 @@ func TestRevocationsMatchTheModel(t *testing.T) {
 				model.rotateKey(callerID, rapid.SampledFrom(model.ids).Draw(random, "target"))
 			case action < 17:
 				model.revokeKey(random, callerID, rapid.SampledFrom(model.ids).Draw(random, "target"))
-			default:
+			case action < 19:
 				model.group.AdvanceTime(40 * time.Minute)
+			default:
+				model.recordOutage(40 * time.Minute)
 			}
+			model.checkExpiries(random)
 		}
 		evictInvalidKeys(model.fixture)
 		model.reloadState()

@@ -33,17 +33,6 @@ func isScopeWithin(inner, outer *controlpb.AccessKey) bool {
 	return strings.HasPrefix(inner.Prefix, outer.Prefix)
 }
 
-// expiresLater compares two values of AccessKey.expires_at.
-func expiresLater(expiresAt, limit int64) bool {
-	return limit != 0 && (expiresAt == 0 || expiresAt > limit)
-}
-
-func limitExpiry(key *controlpb.AccessKey, limit int64) {
-	if expiresLater(key.ExpiresAt, limit) {
-		key.ExpiresAt = limit
-	}
-}
-
 // findDescendants returns the IDs of root and of the keys below it.
 func (state *State) findDescendants(root *controlpb.AccessKey) map[string]bool {
 	childIDs := map[string][]string{}
@@ -70,7 +59,7 @@ func findReachableIDs(linkedIDs map[string][]string, startIDs ...string) map[str
 func (state *State) newManagementCheck(manager *controlpb.AccessKey, featureVersion uint32) func(*controlpb.AccessKey) bool {
 	descendants := state.findDescendants(manager)
 	return func(key *controlpb.AccessKey) bool {
-		outlivesManager := featureVersion >= feature.Version5 && expiresLater(key.ExpiresAt, manager.ExpiresAt)
+		outlivesManager := featureVersion >= feature.Version5 && state.outlivesKey(key, manager)
 		return descendants[key.Id] || key.SuccessorId == manager.Id ||
 			manager.ParentId == "" && isScopeWithin(key, manager) && !outlivesManager
 	}
@@ -105,7 +94,7 @@ func (change *Change) updateKey(key *controlpb.AccessKey, update func(*controlpb
 func (change *Change) replaceKey(oldKey, newKey *controlpb.AccessKey, grace int64) {
 	storesIssuers := change.FeatureVersion >= feature.Version5
 	change.updateKey(oldKey, func(key *controlpb.AccessKey) {
-		limitExpiry(key, int64(change.Time)+grace)
+		change.limitLifetime(key, grace)
 		key.IsReplaced = storesIssuers
 	})
 	for _, key := range change.state.ListKeys(ids.AccountID(oldKey.AccountId)) {
@@ -125,7 +114,7 @@ func (change *Change) replaceKey(oldKey, newKey *controlpb.AccessKey, grace int6
 // of a predecessor is that to the latest successor.
 func (change *Change) succeedKey(oldKey, newKey *controlpb.AccessKey, grace int64) {
 	change.updateKey(oldKey, func(key *controlpb.AccessKey) {
-		limitExpiry(key, int64(change.Time)+grace)
+		change.limitLifetime(key, grace)
 		key.SuccessorId = newKey.Id
 	})
 	moveLink := func(id string) string {

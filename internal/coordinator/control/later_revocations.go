@@ -55,6 +55,7 @@ func (state *State) applyLaterKeys(store kv.Transaction, later LaterState, now c
 			effect = "is revoked"
 		case expiresLater(key.ExpiresAt, laterKey.ExpiresAt):
 			key.ExpiresAt = laterKey.ExpiresAt
+			key.ExpiryDate = laterKey.ExpiryDate
 			effect = "expires at the end of its rotation"
 		default:
 			continue

@@ -30,7 +30,7 @@ func (change *Change) joinNode(command *controlpb.JoinNode) (uint64, error) {
 		return uint64(existing.Alias), nil
 	}
 	token := state.GetJoinToken(command.TokenDigest)
-	tokenError := CheckJoinToken(token, state.GetTokenCheckTime(change.Time, command.IsRejoin))
+	tokenError := state.CheckJoinToken(token, command.IsRejoin, change.Time, state.ToWallTime(int64(change.Time)))
 	admission := command.Admission
 	if tokenError == nil {
 		admission = &controlpb.NodeAdmission{TokenDigest: token.Digest, TokenRegion: token.Region, Owner: token.Owner}

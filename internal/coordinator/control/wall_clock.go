@@ -74,6 +74,7 @@ func (change *Change) recordWallTime(command *controlpb.RecordWallTime) {
 	if time.Duration(command.WallUnixNanos-change.state.ToWallTime(now)).Abs() < minOffsetChange {
 		return
 	}
+	change.storeMissingExpiryDates()
 	clock := &change.state.wallClock
 	clock.table.put(change.Store, &controlpb.ClockOffset{Since: command.Since, Offset: command.WallUnixNanos - now})
 	clock.offsets.Store(new(clock.table.listAll()))

@@ -56,7 +56,7 @@ func (service *accountService) ChangeKey(
 	if err != nil {
 		return nil, err
 	}
-	_, err = control.ProposeCore(ctx, service.replica.group, command)
+	_, err = service.proposeDatedCommand(ctx, command)
 	newKey := service.replica.state.GetRequestResult(command.RequestId).GetKey()
 	service.logKeyChange(ctx, identity, request.Operation, newKey, err)
 	if err != nil {

@@ -33,7 +33,7 @@ func (service adminService) ExecuteCommand(
 	if err != nil {
 		return nil, err
 	}
-	value, err := control.ProposeCore(ctx, service.replica.group, command)
+	value, err := service.proposeDatedCommand(ctx, command)
 	if err != nil {
 		return nil, err
 	}

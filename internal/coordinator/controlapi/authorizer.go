@@ -113,7 +113,11 @@ func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
 		return Identity{}, err
 	}
 	key := state.GetKey(accessKey)
-	if key == nil || !control.IsKeyValid(key, authorizer.replica.group.GetTime()) {
+	group := authorizer.replica.group
+	if key == nil || !control.IsKeyValid(key, group.GetTime()) {
+		return Identity{}, errInvalidCredential
+	}
+	if key.ExpiryDate != 0 && control.HasPassedExpiryDate(key, group.GetWallTime().UnixNano()) {
 		return Identity{}, errInvalidCredential
 	}
 	account := state.GetAccount(ids.AccountID(key.AccountId))

@@ -38,8 +38,9 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		if admission, _ := service.verifyRejoinTicket(caller.NodeID, request.RejoinTicket); admission != nil {
 			return nil
 		}
-		checkTime := state.GetTokenCheckTime(service.replica.group.GetTime(), request.HasJoined || mayHavePieces(ctx, request))
-		return control.CheckJoinToken(state.GetJoinToken(digest), checkTime)
+		group := service.replica.group
+		isRejoin := request.HasJoined || mayHavePieces(ctx, request)
+		return state.CheckJoinToken(state.GetJoinToken(digest), isRejoin, group.GetTime(), group.GetWallTime().UnixNano())
 	})
 	if errors.Is(err, rpcerror.ErrPermissionDenied) && request.HasPieces && state.GetIncarnation() != 0 {
 		service.config.Logger.Warn("node with pieces needs a new join token",

@@ -22,18 +22,35 @@ const (
 // trackWallClock records the wall clock at the start of a term, which follows every stop of
 // the control time, and whenever the dates have drifted.
 func (server *Server) trackWallClock(ctx context.Context) {
-	group := server.replica.group
-	var isRecorded bool
+	var tolerance time.Duration
 	poll.RunNowAndAtEachTick(ctx, wallClockCheckInterval, func() {
-		record := &controlpb.RecordWallTime{Since: int64(group.GetTime()), WallUnixNanos: group.GetWallTime().UnixNano()}
-		dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
-		if isRecorded && dateError.Abs() < maxDateError {
-			return
+		err := server.recordWallTime(ctx, tolerance)
+		tolerance = 0
+		if err == nil {
+			tolerance = maxDateError
 		}
-		command := &controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}}
-		_, err := control.ProposeCore(ctx, group, command)
-		isRecorded = err == nil
 	})
+}
+
+// recordWallTime proposes the offset of the wall clock, unless the error of the recorded one is below tolerance.
+func (server *Server) recordWallTime(ctx context.Context, tolerance time.Duration) error {
+	group := server.replica.group
+	record := &controlpb.RecordWallTime{Since: int64(group.GetTime()), WallUnixNanos: group.GetWallTime().UnixNano()}
+	dateError := time.Duration(record.WallUnixNanos - server.replica.state.ToWallTime(record.Since))
+	if dateError.Abs() < tolerance {
+		return nil
+	}
+	_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_RecordWallTime{RecordWallTime: record}})
+	return err
+}
+
+// proposeDatedCommand is control.ProposeCore for a command that may set an expiry date. Requests that have waited for an
+// outage can overtake trackWallClock, and would then get dates that are early by that outage.
+func (server *Server) proposeDatedCommand(ctx context.Context, command *controlpb.Command) (uint64, error) {
+	if err := server.recordWallTime(ctx, maxDateError); err != nil {
+		return 0, err
+	}
+	return control.ProposeCore(ctx, server.replica.group, command)
 }
 
 // convertAccountTimes returns a copy of account, which may be nil, with times of the wall clock.
@@ -53,7 +70,7 @@ func (server *Server) convertKeyTimes(key *controlpb.AccessKey) *controlpb.Acces
 	}
 	key = proto.CloneOf(key)
 	key.CreatedAt = server.replica.state.ToWallTime(key.CreatedAt)
-	key.ExpiresAt = server.replica.state.ToWallTime(key.ExpiresAt)
+	key.ExpiresAt = server.replica.state.GetExpiryDate(key)
 	return key
 }
 
@@ -63,7 +80,7 @@ func (server *Server) convertTokenTimes(token *controlpb.JoinToken) *controlpb.J
 	}
 	token = proto.CloneOf(token)
 	token.CreatedAt = server.replica.state.ToWallTime(token.CreatedAt)
-	token.ExpiresAt = server.replica.state.ToWallTime(token.ExpiresAt)
+	token.ExpiresAt = server.replica.state.GetExpiryDate(token)
 	return token
 }
 

@@ -6,9 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
+	"github.com/nimbara/nimbara/proto/controlpb"
 )
 
 // shiftedGroup has a wall clock that starts at the group's time, plus offset.
@@ -38,4 +40,21 @@ func TestClocksThatStepDuringAFailoverAreNotTrusted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstCommandAfterAnOutageGetsACurrentDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := control.NewState()
+		group := &shiftedGroup{Group: replicationtest.NewGroup(ids.ControlGroup, state), startedAt: time.Now()}
+		server := &Server{replica: &replica{state: state, group: group}}
+		time.Sleep(time.Hour)
+		creation := &controlpb.CreateJoinToken{Digest: control.DigestJoinSecret(nil), Lifetime: int64(time.Minute)}
+		operation := &controlpb.OperatorCommand{Operation: &controlpb.OperatorCommand_CreateJoinToken{CreateJoinToken: creation}}
+		_, err := server.proposeDatedCommand(t.Context(), &controlpb.Command{Operation: &controlpb.Command_Operator{Operator: operation}})
+		testcheck.RequireNoError(t, err)
+		date := time.Unix(0, state.GetExpiryDate(state.GetJoinToken(creation.Digest)))
+		if lifetime := date.Sub(group.GetWallTime()); lifetime != time.Minute {
+			t.Errorf("the token expires in %s, expected %s", lifetime, time.Minute)
+		}
+	})
 }

@@ -18,15 +18,7 @@ func TestKeyExpiresByTheWallClockToo(t *testing.T) {
 	controltest.Must(f.operator.RotateKey(t.Context(), oldKey.AccessKey, grace))
 	expiresAt := time.Now().Add(grace)
 	testcheck.WaitUntil(t, "the grace has ended by the wall clock", func() bool { return time.Now().After(expiresAt) })
-	bug := testcheck.KnownBug{Name: "rotation-6", ExpectedError: errors.New("the key is accepted after its expiry date")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		switch _, err := f.Leader.Server.GetAuthorizer().Authenticate(f.newContext(oldKey)); {
-		case err == nil:
-			return bug.ExpectedError
-		case errors.Is(err, rpcerror.ErrUnauthenticated):
-			return nil
-		default:
-			return err
-		}
-	})
+	if _, err := f.Leader.Server.GetAuthorizer().Authenticate(f.newContext(oldKey)); !errors.Is(err, rpcerror.ErrUnauthenticated) {
+		t.Errorf("Authenticate returned %v after the expiry date, expected %v", err, rpcerror.ErrUnauthenticated)
+	}
 }
