@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -66,7 +67,7 @@ func isBucketRefusal(err error) bool {
 
 // commitAttempts records the attempts to commit one write, which are sequential.
 type commitAttempts struct {
-	// mayHaveApplied is set once an attempt has ended without an answer.
+	// mayHaveApplied is set once an attempt has ended without an answer, until a coordinator refuses the whole write.
 	mayHaveApplied bool
 	checkError     error
 }
@@ -83,7 +84,11 @@ func recordAttempts[Service, Request, Response any](attempts *commitAttempts, ca
 			return zero, errCommitCheckFailed
 		}
 		response, err := call(service, ctx, request, options...)
-		if slices.Contains([]codes.Code{codes.Unavailable, codes.Canceled, codes.DeadlineExceeded}, status.Code(err)) {
+		switch scope := rpcerror.GetRefusalScope(err); {
+		case scope == rpcerror.WriteRefused:
+			attempts.mayHaveApplied = false
+		case scope == rpcerror.AttemptRefused:
+		case slices.Contains([]codes.Code{codes.Unavailable, codes.Canceled, codes.DeadlineExceeded}, status.Code(err)):
 			attempts.mayHaveApplied = true
 		}
 		return response, err

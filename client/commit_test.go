@@ -10,6 +10,7 @@ import (
 	"testing/iotest"
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
@@ -63,6 +64,29 @@ func TestRefusalAfterAnUnansweredAttemptIsUnavailable(t *testing.T) {
 		err := cluster.newClient(t).Delete(newTestContext(t), testBucket, "key", Conditions{})
 		if !errors.Is(err, ErrUnavailable) || errors.Is(err, refusal) {
 			t.Errorf("the applied Delete returned %v, expected only %v", err, ErrUnavailable)
+		}
+	}
+}
+
+func TestRefusalIsReportedIfNoAttemptHasAnEffect(t *testing.T) {
+	for expected, replies := range map[error][2]error{
+		ErrQuotaExceeded:    {rpcerror.WithRefusalScope(ErrUnavailable, rpcerror.AttemptRefused), ErrQuotaExceeded},
+		ErrPermissionDenied: {ErrUnavailable, rpcerror.WithRefusalScope(ErrPermissionDenied, rpcerror.WriteRefused)},
+	} {
+		cluster := startFakeCluster(t, 0)
+		commitCount := 0
+		cluster.runLocked(func() {
+			cluster.admitRequest = func(request any) error {
+				if _, isCommit := request.(*pb.DeleteObjectsRequest); !isCommit {
+					return nil
+				}
+				commitCount++
+				return replies[min(commitCount-1, 1)]
+			}
+		})
+		err := cluster.newClient(t).Delete(newTestContext(t), testBucket, "key", Conditions{})
+		if !errors.Is(err, expected) || errors.Is(err, ErrUnavailable) {
+			t.Errorf("Delete returned %v, expected only %v", err, expected)
 		}
 	}
 }

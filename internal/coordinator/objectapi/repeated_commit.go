@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -22,8 +23,11 @@ func (server *Server) authorizeCommit(
 	ctx context.Context, bucketID uint64, keys []string, encodedTicket []byte, access controlapi.Access,
 ) (scope, error) {
 	requested, denial := server.authorizeKeys(ctx, bucketID, keys, access)
-	if denial == nil || requested.group == nil || errors.Is(denial, rpcerror.ErrUnavailable) || len(encodedTicket) == 0 {
-		return requested, denial
+	if denial == nil {
+		return requested, nil
+	}
+	if requested.group == nil || errors.Is(denial, rpcerror.ErrUnavailable) || len(encodedTicket) == 0 {
+		return scope{}, rpcerror.WithRefusalScope(denial, rpcerror.AttemptRefused)
 	}
 	requested.account = server.findTicketAccount(ctx, requested.bucket)
 	issued, err := server.tickets.verifyTicket(encodedTicket, ticketKind(encodedTicket[0]), requested)
@@ -33,10 +37,17 @@ func (server *Server) authorizeCommit(
 	requested.storedResult, err = readGroup(ctx, requested.group, func(store kv.Reader) (*shardpb.Result, error) {
 		return metadata.ReadStoredResult(store, issued.ID, issued.Deadline)
 	})
-	if err == nil && requested.storedResult == nil {
+	switch {
+	case err != nil:
+		return scope{}, rpcerror.WithRefusalScope(err, rpcerror.AttemptRefused)
+	case requested.storedResult != nil:
+		return requested, nil
+	// A deleted bucket is sealed for good, and a result is stored until the deadline of its ticket.
+	case errors.Is(denial, controlerror.ErrBucketNotFound) && requested.group.GetTime() < issued.Deadline:
+		return scope{}, rpcerror.WithRefusalScope(denial, rpcerror.WriteRefused)
+	default:
 		return scope{}, denial
 	}
-	return requested, err
 }
 
 // findTicketAccount returns the only account for which a ticket on bucket can be valid, or 0.

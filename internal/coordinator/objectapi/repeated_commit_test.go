@@ -77,6 +77,39 @@ func TestDeniedRepetitionGetsTheFirstResult(t *testing.T) {
 	}
 }
 
+func TestRefusalOfACommitStatesItsScope(t *testing.T) {
+	deny := func(denial error) func(*fixture) {
+		return func(f *fixture) { f.config.Authorizer = denyingAuthorizer{denial} }
+	}
+	for name, test := range map[string]struct {
+		prepare  func(*fixture)
+		expected rpcerror.RefusalScope
+	}{
+		"unavailable":    {deny(rpcerror.ErrUnavailable), rpcerror.AttemptRefused},
+		"revoked key":    {deny(rpcerror.ErrUnauthenticated), ""},
+		"deleted bucket": {deny(controlerror.ErrBucketNotFound), rpcerror.WriteRefused},
+		"deleted bucket and expired result": {func(f *fixture) {
+			deny(controlerror.ErrBucketNotFound)(f)
+			f.groups.AdvanceTime(24 * time.Hour)
+		}, ""},
+		"missing permission": {func(f *fixture) {
+			f.accessKey = &controlpb.AccessKey{Permissions: []controlpb.Permission{permissionDelete}}
+		}, rpcerror.WriteRefused},
+		"forbidden overwrite": {func(f *fixture) {
+			f.accessKey = &controlpb.AccessKey{Permissions: []controlpb.Permission{permissionWrite}}
+		}, rpcerror.WriteRefused},
+	} {
+		f := newFixture(t, 140)
+		f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80)))
+		commit := newCommit(f.storePieces(f.beginSegment(), 0, 80))
+		test.prepare(f)
+		_, err := f.CommitObject(t.Context(), commit)
+		if actual := rpcerror.GetRefusalScope(rpcerror.ToStatus(err)); err == nil || actual != test.expected {
+			t.Errorf("%s: the error %v has the scope %q, expected %q", name, err, actual, test.expected)
+		}
+	}
+}
+
 // decidingAuthorizer decides a bucket's deletion in the second authorization, which follows the first proposal.
 type decidingAuthorizer struct {
 	Authorizer

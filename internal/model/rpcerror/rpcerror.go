@@ -32,10 +32,14 @@ type sentinel struct {
 func (e *sentinel) Error() string { return e.message }
 
 // GRPCStatus lets status.Code classify an error that wraps the sentinel.
-func (e *sentinel) GRPCStatus() *status.Status { return e.newStatus(e.message) }
+func (e *sentinel) GRPCStatus() *status.Status { return e.newStatus(e.message, "") }
 
-func (e *sentinel) newStatus(message string) *status.Status {
-	result, err := status.New(e.code, message).WithDetails(&errdetails.ErrorInfo{Reason: e.reason})
+func (e *sentinel) newStatus(message string, scope RefusalScope) *status.Status {
+	info := &errdetails.ErrorInfo{Reason: e.reason}
+	if scope != "" {
+		info.Metadata = map[string]string{refusalScopeKey: string(scope)}
+	}
+	result, err := status.New(e.code, message).WithDetails(info)
 	if err != nil {
 		panic(fmt.Sprintf("encode error reason %s with code %s: %v", e.reason, e.code, err))
 	}
@@ -61,7 +65,8 @@ func ToStatus(err error) error {
 		return nil
 	}
 	if defined, found := errors.AsType[*sentinel](err); found {
-		return defined.newStatus(err.Error()).Err()
+		refusal, _ := errors.AsType[scopedRefusal](err)
+		return defined.newStatus(err.Error(), refusal.scope).Err()
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return status.FromContextError(err).Err()
