@@ -64,6 +64,7 @@ type UpdateOptions struct {
 
 // Update changes the attributes of an object without rewriting its content. It creates no version,
 // so it changes only the tags of one that an overwrite would keep, and otherwise fails with ErrVersionImmutable.
+// For a key that may not read, the result has only Key and VersionID.
 func (client *Client) Update(ctx context.Context, bucket, key string, options UpdateOptions) (Object, error) {
 	ctx = admission.WithOperation(ctx)
 	conditions, err := options.Conditions.toProto()

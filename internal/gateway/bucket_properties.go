@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 
 	"github.com/versity/versitygw/s3err"
@@ -155,9 +156,26 @@ func refusePublicACL(request *request) error {
 	return cmp.Or[error](err, newNotImplementedError("An ACL other than private"))
 }
 
+// checkACLChange is checkACLTarget with the permissions of a change instead of a read.
+func (request *request) checkACLChange() error {
+	if name := request.target.objectName; name.key != "" {
+		object, err := request.getClient().Update(request.ctx, name.bucket, name.key, client.UpdateOptions{VersionID: request.getVersionID()})
+		request.reportVersion(object)
+		return err
+	}
+	if err := request.checkBucket(); err != nil {
+		return err
+	}
+	credential, err := request.filter.credentials.getCredential(request.account.Access)
+	if err == nil && !credential.mayConfigure {
+		return fmt.Errorf("access key %s lacks the permission configure: %w", request.account.Access, client.ErrPermissionDenied)
+	}
+	return err
+}
+
 // setACL changes nothing, and refuses any ACL but the present one. checkHeaders has done so for a canned one.
 func (request *request) setACL() error {
-	if err := request.checkACLTarget(); err != nil {
+	if err := request.checkACLChange(); err != nil {
 		return err
 	}
 	body := request.http.Request.Body()

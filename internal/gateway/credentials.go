@@ -63,9 +63,10 @@ type credentialCache struct {
 }
 
 type cachedCredential struct {
-	account     auth.Account
-	accountName string
-	expiry      time.Time
+	account      auth.Account
+	accountName  string
+	mayConfigure bool
+	expiry       time.Time
 }
 
 func newCredentialCache(ctx context.Context, fetch credentialFetcher, logger *slog.Logger) *credentialCache {
@@ -148,7 +149,10 @@ func (cache *credentialCache) refresh(accessKey string) (cachedCredential, error
 		}
 		delete(cache.entries, victim)
 	}
-	entry := cachedCredential{account: account, accountName: response.GetAccountName(), expiry: time.Now().Add(credentialTTL)}
+	entry := cachedCredential{
+		account: account, accountName: response.GetAccountName(), mayConfigure: !response.GetLacksConfigurePermission(),
+		expiry: time.Now().Add(credentialTTL),
+	}
 	cache.entries[accessKey] = entry
 	return entry, nil
 }

@@ -36,6 +36,16 @@ func (encoding keyEncoding) encode(key string) string {
 	return strings.ReplaceAll(strings.ReplaceAll(url.QueryEscape(key), "%2F", "/"), "+", "%20")
 }
 
+// listPage returns an empty page if options.Limit is 0. It lists all the same, so that the permission is checked.
+func listPage[Page any](options client.ListOptions, list func(client.ListOptions) (Page, error)) (page Page, err error) {
+	if options.Limit != 0 {
+		return list(options)
+	}
+	options.Limit = 1
+	_, err = list(options)
+	return page, err
+}
+
 func (*clusterBackend) ListMultipartUploads(
 	ctx context.Context, input *s3.ListMultipartUploadsInput,
 ) (result s3response.ListMultipartUploadsResult, err error) {
@@ -49,22 +59,12 @@ func (*clusterBackend) ListMultipartUploads(
 	if *input.KeyMarker != "" {
 		uploadIDMarker = *input.UploadIdMarker
 	}
-	var page client.UploadPage
-	if *input.MaxUploads == 0 {
-		_, err = request.getClient().GetBucket(request.ctx, bucket)
-	} else {
-		page, err = request.getClient().ListUploads(
-			request.ctx,
-			bucket,
-			client.ListOptions{
-				Prefix:     *input.Prefix,
-				Delimiter:  *input.Delimiter,
-				StartAfter: *input.KeyMarker,
-				Limit:      int(*input.MaxUploads),
-			},
-			uploadIDMarker,
-		)
+	options := client.ListOptions{
+		Prefix: *input.Prefix, Delimiter: *input.Delimiter, StartAfter: *input.KeyMarker, Limit: int(*input.MaxUploads),
 	}
+	page, err := listPage(options, func(options client.ListOptions) (client.UploadPage, error) {
+		return request.getClient().ListUploads(request.ctx, bucket, options, uploadIDMarker)
+	})
 	result = s3response.ListMultipartUploadsResult{
 		Bucket:             bucket,
 		MaxUploads:         int(*input.MaxUploads),

@@ -104,12 +104,9 @@ func (request *request) listObjects(startAfter string, owner s3response.Owner) (
 		Prefix: request.getParameter("prefix"), Delimiter: request.getParameter("delimiter"),
 		StartAfter: startAfter, Limit: int(maxKeys),
 	}
-	var page client.ObjectPage
-	if maxKeys == 0 {
-		_, err = request.getClient().GetBucket(request.ctx, request.target.bucket)
-	} else {
-		page, err = request.getClient().List(request.ctx, request.target.bucket, options)
-	}
+	page, err := listPage(options, func(options client.ListOptions) (client.ObjectPage, error) {
+		return request.getClient().List(request.ctx, request.target.bucket, options)
+	})
 	return &objectListing{
 		Name: request.target.bucket, MaxKeys: maxKeys, EncodingType: encoding.name, IsTruncated: page.IsTruncated,
 		Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter),

@@ -109,15 +109,11 @@ func handleListObjectVersions(_ controller, ctx fiber.Ctx) (*controllers.Respons
 	return &controllers.Response{Data: listing}, request.convertError(err)
 }
 
-// listVersions returns an empty page if options.Limit is 0.
 func (request *request) listVersions(options client.ListOptions, versionIDMarker string) (client.VersionPage, error) {
-	switch {
-	case versionIDMarker != "" && options.StartAfter == "":
+	if versionIDMarker != "" && options.StartAfter == "" {
 		return client.VersionPage{}, newArgumentError("A version-id marker cannot be specified without a key marker.")
-	case options.Limit == 0:
-		_, err := request.getClient().GetBucket(request.ctx, request.target.bucket)
-		return client.VersionPage{}, err
-	default:
-		return request.getClient().ListVersions(request.ctx, request.target.bucket, options, versionIDMarker)
 	}
+	return listPage(options, func(options client.ListOptions) (client.VersionPage, error) {
+		return request.getClient().ListVersions(request.ctx, request.target.bucket, options, versionIDMarker)
+	})
 }

@@ -4,4 +4,12 @@
 
 **Cause.** Each checks only the access to the bucket, or reads its target.
 
-**Open.** No fix has been tried. `TestListingThePartsOfAnUploadNeedsAPermission` is expected to fail. The other calls have no test.
+**Fix.** ListParts needs `list` or `write`. A limit of 0 lists one entry and drops it. PutObjectAcl is an update without a change, and for PutBucketAcl the
+gateway learns with the secret whether the key may configure.
+
+**Siblings.** The Go client's `Update` returned the ETag and the size to a key that may only write, and so did the text of a failed condition. From feature
+version 5 the shard stores a result without them, because a repeated commit gets that result without a check of its key.
+
+**Test.** `TestGateway/*/CallsWithoutEffectNeedPermissions`, `TestKeyThatCannotReadLearnsNothingFromItsWrites`.
+
+**Cost.** PutObjectAcl is a replicated write, and a listing with a limit of 0 asks the shards.

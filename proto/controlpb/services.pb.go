@@ -722,6 +722,8 @@ type GetCredentialResponse struct {
 	ReadOnly         bool                   `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Empty allows every bucket of the account.
 	BucketNames []string `protobuf:"bytes,6,rep,name=bucket_names,json=bucketNames,proto3" json:"bucket_names,omitempty"`
+	// For the calls that the gateway answers without a change.
+	LacksConfigurePermission bool `protobuf:"varint,7,opt,name=lacks_configure_permission,json=lacksConfigurePermission,proto3" json:"lacks_configure_permission,omitempty"`
 	// The wall clock of the majority of the coordinators, by which the gateway checks the dates of signatures.
 	WallUnixNanos int64 `protobuf:"varint,15,opt,name=wall_unix_nanos,json=wallUnixNanos,proto3" json:"wall_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -798,6 +800,13 @@ func (x *GetCredentialResponse) GetBucketNames() []string {
 		return x.BucketNames
 	}
 	return nil
+}
+
+func (x *GetCredentialResponse) GetLacksConfigurePermission() bool {
+	if x != nil {
+		return x.LacksConfigurePermission
+	}
+	return false
 }
 
 func (x *GetCredentialResponse) GetWallUnixNanos() int64 {
@@ -1653,7 +1662,7 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"bucketName\"5\n" +
 	"\x14GetCredentialRequest\x12\x1d\n" +
 	"\n" +
-	"access_key\x18\x01 \x01(\tR\taccessKey\"\x8d\x02\n" +
+	"access_key\x18\x01 \x01(\tR\taccessKey\"\xcb\x02\n" +
 	"\x15GetCredentialResponse\x12\x1d\n" +
 	"\n" +
 	"secret_key\x18\x01 \x01(\tR\tsecretKey\x12\x1d\n" +
@@ -1662,7 +1671,8 @@ const file_controlpb_services_proto_rawDesc = "" +
 	"\faccount_name\x18\x03 \x01(\tR\vaccountName\x12+\n" +
 	"\x11account_suspended\x18\x04 \x01(\bR\x10accountSuspended\x12\x1b\n" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12!\n" +
-	"\fbucket_names\x18\x06 \x03(\tR\vbucketNames\x12&\n" +
+	"\fbucket_names\x18\x06 \x03(\tR\vbucketNames\x12<\n" +
+	"\x1alacks_configure_permission\x18\a \x01(\bR\x18lacksConfigurePermission\x12&\n" +
 	"\x0fwall_unix_nanos\x18\x0f \x01(\x03R\rwallUnixNanos\"O\n" +
 	"\x11WatchFleetRequest\x12\x1f\n" +
 	"\vsince_epoch\x18\x01 \x01(\x04R\n" +

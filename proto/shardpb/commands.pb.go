@@ -395,6 +395,9 @@ type Mutation struct {
 	BucketConfiguration *metadatapb.BucketConfiguration `protobuf:"bytes,17,opt,name=bucket_configuration,json=bucketConfiguration,proto3" json:"bucket_configuration,omitempty"`
 	// Set if the access key may not delete. An overwrite that would destroy a version is then rejected.
 	ForbidsDestruction bool `protobuf:"varint,32,opt,name=forbids_destruction,json=forbidsDestruction,proto3" json:"forbids_destruction,omitempty"`
+	// Set if the access key may not read the version that it changes. The result then has only its ID, also for a
+	// repetition whose key can no longer be checked.
+	HidesObject bool `protobuf:"varint,40,opt,name=hides_object,json=hidesObject,proto3" json:"hides_object,omitempty"`
 	// Present if most coordinators' clocks have reached only this earlier time than wall_unix_nanos. It then decides
 	// whether a retention has ended.
 	ConfirmedUnixNanos *int64 `protobuf:"varint,33,opt,name=confirmed_unix_nanos,json=confirmedUnixNanos,proto3,oneof" json:"confirmed_unix_nanos,omitempty"`
@@ -597,6 +600,13 @@ func (x *Mutation) GetBucketConfiguration() *metadatapb.BucketConfiguration {
 func (x *Mutation) GetForbidsDestruction() bool {
 	if x != nil {
 		return x.ForbidsDestruction
+	}
+	return false
+}
+
+func (x *Mutation) GetHidesObject() bool {
+	if x != nil {
+		return x.HidesObject
 	}
 	return false
 }
@@ -2455,7 +2465,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12?\n" +
 	"\vrewrap_keys\x18- \x01(\v2\x1c.nimbara.shard.v1.RewrapKeysH\x00R\n" +
 	"rewrapKeysB\t\n" +
-	"\acommand\"\xf0\t\n" +
+	"\acommand\"\x93\n" +
+	"\n" +
 	"\bMutation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bdeadline\x18\x02 \x01(\x03R\bdeadline\x12\x1b\n" +
@@ -2479,7 +2490,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x11health_checked_at\x18\x0f \x01(\x03R\x0fhealthCheckedAt\x123\n" +
 	"\x16is_repeated_after_seal\x18\x10 \x01(\bR\x13isRepeatedAfterSeal\x12[\n" +
 	"\x14bucket_configuration\x18\x11 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\x13bucketConfiguration\x12/\n" +
-	"\x13forbids_destruction\x18  \x01(\bR\x12forbidsDestruction\x125\n" +
+	"\x13forbids_destruction\x18  \x01(\bR\x12forbidsDestruction\x12!\n" +
+	"\fhides_object\x18( \x01(\bR\vhidesObject\x125\n" +
 	"\x14confirmed_unix_nanos\x18! \x01(\x03H\x01R\x12confirmedUnixNanos\x88\x01\x01\x12%\n" +
 	"\x0ehealth_failure\x18\" \x01(\tR\rhealthFailureB\v\n" +
 	"\toperationB\x17\n" +

@@ -47,13 +47,15 @@ const (
 	AccessAddition
 	// AccessDeleteMarker is AccessWrite that is also refused to an account whose object metadata is at its quota.
 	AccessDeleteMarker
-	// AccessDescription describes a bucket, or an upload whose ID the caller knows. It needs no permission.
+	// AccessDescription describes a bucket. It needs no permission.
 	AccessDescription
 	// AccessScopedList is one coordinator's part of a listing, which counts as a whole request.
 	AccessScopedList
 	// AccessAccount concerns the account's keys or usage. These calls have their own rate limits instead of the
 	// account's, which a leaked key could use up.
 	AccessAccount
+	// AccessUploadParts describes one unfinished upload. It needs the permission to list or, to complete it, to write.
+	AccessUploadParts
 )
 
 // Identity is an authenticated customer. Its records must not be modified.

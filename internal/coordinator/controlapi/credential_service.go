@@ -30,5 +30,7 @@ func (service credentialService) GetCredential(
 		AccountName:      identity.Account.Name,
 		AccountSuspended: identity.Account.Suspended,
 		WallUnixNanos:    service.replica.group.GetWallTime().UnixNano(),
+
+		LacksConfigurePermission: !identity.Key.HasPermission(controlpb.Permission_PERMISSION_CONFIGURE),
 	}, nil
 }

@@ -49,6 +49,11 @@ func (identity Identity) checkAccessPermission(access Access) error {
 		return identity.CheckPermission(controlpb.Permission_PERMISSION_READ)
 	case AccessList, AccessScopedList:
 		return identity.CheckPermission(controlpb.Permission_PERMISSION_LIST)
+	case AccessUploadParts:
+		if identity.Key.HasPermission(controlpb.Permission_PERMISSION_WRITE) {
+			return nil
+		}
+		return identity.CheckPermission(controlpb.Permission_PERMISSION_LIST)
 	case AccessWrite, AccessDeleteMarker:
 		if slices.ContainsFunc(changingPermissions, identity.Key.HasPermission) {
 			return nil

@@ -3,6 +3,7 @@ package metadata
 import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
@@ -56,6 +57,9 @@ func (apply *applier) applyMutation(mutation *shardpb.Mutation) (*shardpb.Result
 	}
 	if result.GetRejection() == shardpb.Rejection_REJECTION_PRECHECK_REQUIRED {
 		return result, nil // ProposeContent does not return it to the caller.
+	}
+	if mutation.GetHidesObject() && result.GetObject() != nil {
+		result.Object = &metadatapb.Object{VersionId: result.GetObject().GetVersionId()}
 	}
 	result.Operation = uint32(field.Number())
 	apply.storedResults.addMutation(mutationID)

@@ -160,7 +160,7 @@ func (server *Server) ListParts(
 	ctx context.Context, request *metadatapb.ListPartsRequest,
 ) (*metadatapb.ListPartsResponse, error) {
 	uploadID := request.GetUploadId()
-	access := controlapi.AccessDescription // A key that only writes reads its upload to complete it.
+	access := controlapi.AccessUploadParts
 	if len(uploadID) == 0 {
 		access = controlapi.AccessRead
 	}

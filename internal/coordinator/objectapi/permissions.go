@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -14,6 +15,7 @@ import (
 )
 
 const (
+	permissionRead           = controlpb.Permission_PERMISSION_READ
 	permissionWrite          = controlpb.Permission_PERMISSION_WRITE
 	permissionDelete         = controlpb.Permission_PERMISSION_DELETE
 	permissionDeleteVersions = controlpb.Permission_PERMISSION_DELETE_VERSIONS
@@ -23,12 +25,15 @@ const (
 
 // restrictMutation limits a customer's mutation to the scope of its access key, or denies it. What depends on the
 // shard's state is left to apply, in fields that a shard below feature version 4 refuses.
-func restrictMutation(identity controlapi.Identity, mutation *shardpb.Mutation) error {
+func restrictMutation(identity controlapi.Identity, mutation *shardpb.Mutation, featureVersion uint32) error {
 	if deletion := mutation.GetDeleteObjects(); deletion != nil {
 		return restrictDeletion(identity, deletion)
 	}
 	if err := identity.CheckKey(mutation.GetKey()); err != nil {
 		return err
+	}
+	if featureVersion >= feature.Version5 && (mutation.GetUpdateObject() != nil || mutation.GetLockObject() != nil) {
+		mutation.HidesObject = !identity.Key.HasPermission(permissionRead)
 	}
 	if command := mutation.GetLockObject(); command != nil {
 		return restrictLockChange(identity, command)

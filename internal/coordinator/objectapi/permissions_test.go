@@ -2,8 +2,14 @@ package objectapi
 
 import (
 	"crypto/sha256"
+	"errors"
+	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -37,4 +43,25 @@ func TestTicketOfAnotherKeyGrantsNothing(t *testing.T) {
 	}
 	f.accessKey = nil
 	f.commitObject(commit)
+}
+
+func TestKeyThatCannotReadLearnsNothingFromItsWrites(t *testing.T) {
+	f := newFixture(t, 140)
+	etag := f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80))).GetObject().GetEtag()
+	f.accessKey = &controlpb.AccessKey{Permissions: []controlpb.Permission{permissionWrite}}
+	update := &metadatapb.UpdateObjectRequest{BucketId: 1, Key: "key", Ticket: f.beginMutation(), ReplaceTags: true}
+	conditional := &metadatapb.UpdateObjectRequest{
+		BucketId: 1, Key: "key", Ticket: f.beginMutation(), Conditions: &metadatapb.Conditions{IfMatch: "other"},
+	}
+	for _, authorizer := range []Authorizer{f, denyingAuthorizer{controlerror.ErrRateLimited}} {
+		f.config.Authorizer = authorizer
+		response, err := f.UpdateObject(t.Context(), update)
+		if expected := (&metadatapb.Object{Key: "key"}); err != nil || !proto.Equal(response.GetObject(), expected) {
+			t.Errorf("with a %T, UpdateObject returned %v and %v, expected %v", authorizer, response, err, expected)
+		}
+		_, err = f.UpdateObject(t.Context(), conditional)
+		if !errors.Is(err, objecterror.ErrPreconditionFailed) || strings.Contains(err.Error(), etag) {
+			t.Errorf("with a %T, the error is %q, expected only %q", authorizer, err, objecterror.ErrPreconditionFailed)
+		}
+	}
 }

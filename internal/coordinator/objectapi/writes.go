@@ -3,6 +3,7 @@ package objectapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +12,9 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/lifecycle"
+	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -32,8 +35,8 @@ func proposeMutation(
 		mutation.BucketConfiguration = scope.configuration
 	}
 	if scope.authorizer != nil && scope.storedResult == nil {
-		if err := restrictMutation(scope.identity, mutation); err != nil {
-			return nil, err
+		if err := restrictMutation(scope.identity, mutation, scope.group.GetFeatureVersion()); err != nil {
+			return nil, rpcerror.WithRefusalScope(err, rpcerror.WriteRefused) // The scope of a key never changes.
 		}
 	}
 	if scope.storedResult != nil {
@@ -41,7 +44,13 @@ func proposeMutation(
 	} else {
 		result, err = proposeUntilUnsealed(ctx, scope, mutation)
 	}
-	if result.GetObject() != nil {
+	mayRead := scope.storedResult == nil && scope.identity.Key.HasPermission(permissionRead)
+	switch {
+	case errors.Is(err, rpcerror.ErrPermissionDenied): // It follows from the key's scope, or is stored.
+		return nil, rpcerror.WithRefusalScope(err, rpcerror.WriteRefused)
+	case errors.Is(err, objecterror.ErrPreconditionFailed) && !mayRead: // Its detail describes the object.
+		return nil, objecterror.ErrPreconditionFailed
+	case result.GetObject() != nil:
 		result.Object.Key = mutation.GetKey()
 	}
 	return result, err
@@ -221,7 +230,8 @@ func (server *Server) UpdateObject(
 	if err != nil {
 		return nil, err
 	}
-	if request.GetReplaceMetadata() || request.GetChecksum() != nil { // Only those change the age of a current version.
+	changesAge := request.GetReplaceMetadata() || request.GetChecksum() != nil
+	if isHidden := result.GetObject().GetEtag() == ""; changesAge && !isHidden {
 		server.describeResultExpiration(ctx, scope, result.GetObject())
 	}
 	return &metadatapb.UpdateObjectResponse{Object: result.GetObject()}, nil
