@@ -23,11 +23,20 @@ var rootUser = middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text
 // verifySignature runs a verifier of versitygw, and sets request.account if it succeeds.
 func (request *request) verifySignature(ctx fiber.Ctx, verify fiber.Handler) error {
 	checkTime := parseTimeCheck(&request.http.Request, utils.IsPresignedURLAuth(ctx))
-	err := request.filter.credentials.clock.correctVerdict(verify(ctx), checkTime)
-	if err == nil {
-		request.account = utils.ContextKeyAccount.Get(ctx).(auth.Account)
+	if err := request.ensureClusterTime(checkTime); err != nil {
+		return err
 	}
-	return err
+	if err := request.filter.credentials.clock.correctVerdict(verify(ctx), checkTime); err != nil {
+		request.reportRegion()
+		return err
+	}
+	request.account = utils.ContextKeyAccount.Get(ctx).(auth.Account)
+	return nil
+}
+
+// reportRegion lets an SDK sign again for the right region. The refusal of a HEAD has no body that could name it.
+func (request *request) reportRegion() {
+	request.http.Response.Header.Set("X-Amz-Bucket-Region", request.filter.region)
 }
 
 // newHeaderVerifier returns the verifier of the Authorization header. If isStreamed, it does not
@@ -59,8 +68,7 @@ func (request *request) checkAuthorizationScheme() error {
 	case request.isPresigned:
 		return nil
 	case authorization == "":
-		// The SDKs find the region of a bucket with an anonymous request.
-		request.http.Response.Header.Set("X-Amz-Bucket-Region", request.filter.region)
+		request.reportRegion() // The SDKs find the region of a bucket with an anonymous request.
 		return errAccessDenied
 	case strings.HasPrefix(authorization, "AWS "):
 		return s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)

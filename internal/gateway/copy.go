@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
 // A copy holds download memory while it waits for upload memory and the reverse, so many large ones would
@@ -27,6 +28,16 @@ const (
 // checkCopy finds the foreseeable refusals of a copy before any status is sent. The copy checks
 // everything again.
 func (request *request) checkCopy(source *copySource, destination objectName, conditions client.Conditions) error {
+	wasAdmitted := admission.IsAdmitted(request.ctx)
+	err := request.checkBothObjects(source, destination, conditions)
+	if errors.Is(err, client.ErrRateLimited) && !wasAdmitted && admission.IsAdmitted(request.ctx) {
+		// One of the two first calls has taken the allowance of the other, which now waits for it.
+		return request.checkBothObjects(source, destination, conditions)
+	}
+	return err
+}
+
+func (request *request) checkBothObjects(source *copySource, destination objectName, conditions client.Conditions) error {
 	var destinationError error
 	var destinationCheck sync.WaitGroup
 	destinationCheck.Go(func() {

@@ -53,7 +53,7 @@ func (request *request) bypassesGovernance() bool {
 
 // parseLock returns the lock that headers request for a new version.
 func (request *request) parseLock(headers *fasthttp.RequestHeader) (lock client.Lock, err error) {
-	date := string(headers.Peek(lockDateHeader))
+	date := cmp.Or(request.retentionDate, string(headers.Peek(lockDateHeader)))
 	mode := client.RetentionMode(headers.Peek(lockModeHeader))
 	lock.LegalHold = client.LegalHold(headers.Peek(legalHoldHeader))
 	switch {
@@ -70,6 +70,20 @@ func (request *request) parseLock(headers *fasthttp.RequestHeader) (lock client.
 	}
 	lock.Retention = client.Retention{Mode: mode, Until: until}
 	return lock, request.checkRetentionDate(lock.Retention)
+}
+
+// hideRetentionDate leaves a date to parseLock if versitygw would refuse it by the local clock.
+func (request *request) hideRetentionDate() {
+	headers := &request.http.Request.Header
+	date := string(headers.Peek(lockDateHeader))
+	if date == "" || request.form != nil {
+		return
+	}
+	safeDate := time.Now().Add(time.Hour)
+	if until, err := time.Parse(time.RFC3339, date); err == nil && until.Before(safeDate) {
+		request.retentionDate = date
+		headers.Set(lockDateHeader, safeDate.Format(time.RFC3339))
+	}
 }
 
 func (request *request) checkRetentionDate(retention client.Retention) error {

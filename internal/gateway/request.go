@@ -38,6 +38,8 @@ type request struct {
 	releasePermit func()
 	// copySource is set by hideCopySource.
 	copySource string
+	// retentionDate is set by hideRetentionDate.
+	retentionDate string
 	keyEscaper
 	// slowResponse, if set, replaces the body that versitygw has written.
 	slowResponse *slowResponse

@@ -156,6 +156,7 @@ func newDispatcher(credentials *credentialCache, domain string) fiber.Handler {
 
 func (request *request) runOperation(frontEnd controller, ctx fiber.Ctx) (*controllers.Response, error) {
 	request.hideCopySource()
+	request.hideRetentionDate()
 	response, err := request.route.handle(frontEnd, ctx)
 	if err == nil && response.Data != nil {
 		err = request.setDocument(response.Data)

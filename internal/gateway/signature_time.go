@@ -2,13 +2,17 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/nimbara/nimbara/internal/base/wallclock"
@@ -79,6 +83,23 @@ func parsePresignedTimeCheck(query *fasthttp.Args) timeCheck {
 			return nil
 		}
 	}
+}
+
+// ensureClusterTime gets the first reading of the cluster's clock before the local one refuses a signature. The lookup of
+// an access key provides it, but versitygw checks the date first.
+func (request *request) ensureClusterTime(checkTime timeCheck) error {
+	credentials := request.filter.credentials
+	if credentials.clock.reading.Load() != nil || checkTime == nil || checkTime(time.Now()) == nil {
+		return nil
+	}
+	accessKey, _, _ := strings.Cut(request.getParameter("X-Amz-Credential"), "/")
+	if header, err := utils.ParseAuthorization(request.getHeader("Authorization")); err == nil {
+		accessKey = header.Access
+	}
+	if _, err := credentials.getCredential(accessKey); !errors.Is(err, auth.ErrNoSuchUser) {
+		return err
+	}
+	return nil
 }
 
 // correctVerdict returns the result of a verification by versitygw, which uses the local clock and accepts

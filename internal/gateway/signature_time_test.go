@@ -18,8 +18,11 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -102,6 +105,8 @@ func TestSignaturesAreValidByTheClockOfTheCoordinators(t *testing.T) {
 		"gateway behind, old signature":  {day, 0, false, [3]string{skewed, expired, expired}},
 		"gateway behind":                 {day, day, true, [3]string{unavailable, accepted, accepted}},
 		"gateway ahead":                  {-day, -day, true, [3]string{unavailable, unavailable, accepted}},
+		"starting gateway behind":        {day, day, false, [3]string{unavailable, accepted, accepted}},
+		"starting gateway ahead":         {-day, -day, false, [3]string{unavailable, unavailable, accepted}},
 		"gateway and signer ahead":       {-day, 0, false, [3]string{skewed, notYetValid, accepted}},
 		"gateway slightly behind at end": {10 * time.Minute, -55 * time.Minute, false, [3]string{skewed, expired, expired}},
 	} {
@@ -111,6 +116,58 @@ func TestSignaturesAreValidByTheClockOfTheCoordinators(t *testing.T) {
 			if !strings.Contains(actual, test.expected[index]) {
 				t.Errorf("%s: request %d has the result %q, expected %q", name, index, actual, test.expected[index])
 			}
+		}
+	}
+}
+
+// The response to a HEAD has no body, so only a header can tell boto3 the region.
+func TestRefusalOfAnotherRegionNamesTheRegionInAHeader(t *testing.T) {
+	fetch := func(context.Context, string) (*controlpb.GetCredentialResponse, error) {
+		return &controlpb.GetCredentialResponse{SecretKey: "secret"}, nil
+	}
+	filter := &requestFilter{region: "eu-west-1", credentials: newCredentialCache(t.Context(), fetch, slog.New(slog.DiscardHandler))}
+	app := fiber.New()
+	app.Use(middlewares.SetDefaultValues(rootUser, filter.region), func(ctx fiber.Ctx) error {
+		request := &request{http: ctx.RequestCtx(), body: &wireBody{}, filter: filter}
+		err := request.checkAuthorizationScheme()
+		if err == nil {
+			err = request.authenticateDocument(ctx)
+		}
+		if err != nil {
+			return ctx.SendStatus(findS3Error(err).StatusCode())
+		}
+		return nil
+	})
+	signed, _, _ := newSignedRequests(t, time.Now())
+	response, err := app.Test(signed, fiber.TestConfig{})
+	testcheck.RequireNoError(t, err)
+	defer response.Body.Close()
+	if region := response.Header.Get("X-Amz-Bucket-Region"); response.StatusCode != http.StatusBadRequest || region != filter.region {
+		t.Errorf("the response has status %d and region %q, expected %d and %q", response.StatusCode, region, http.StatusBadRequest, filter.region)
+	}
+}
+
+func TestRetentionDateIsCheckedByTheClockOfTheCoordinators(t *testing.T) {
+	filter := &requestFilter{credentials: &credentialCache{}}
+	filter.credentials.clock.recordTime(time.Now().Add(-10*time.Minute).UnixNano(), time.Now())
+	for offset, isValid := range map[time.Duration]bool{-5 * time.Minute: true, -15 * time.Minute: false} {
+		until := time.Now().Add(offset).Truncate(time.Second)
+		var lock client.Lock
+		app := fiber.New()
+		ctx := app.AcquireCtx(&fasthttp.RequestCtx{})
+		ctx.Request().Header.Set(lockModeHeader, string(client.Compliance))
+		ctx.Request().Header.Set(lockDateHeader, until.Format(time.RFC3339))
+		request := &request{http: ctx.RequestCtx(), filter: filter}
+		request.route.handle = func(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
+			_, err := utils.ParsObjectLockHdrs(ctx) // versitygw's controllers do the same.
+			if err == nil {
+				lock, err = request.parseLock(&ctx.Request().Header)
+			}
+			return &controllers.Response{}, err
+		}
+		_, err := request.runOperation(controller{}, ctx)
+		if (err == nil) != isValid || !lock.Retention.Until.Equal(until) {
+			t.Errorf("the date %s gives %v and %v, expected validity %t", until, lock, err, isValid)
 		}
 	}
 }

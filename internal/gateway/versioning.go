@@ -17,6 +17,7 @@ import (
 const (
 	versionIDHeader    = "X-Amz-Version-Id"
 	deleteMarkerHeader = "X-Amz-Delete-Marker"
+	mfaDisabled        = "Disabled"
 )
 
 // checkVersionID takes an ID that a request has given, so it refuses an empty one.
@@ -74,12 +75,18 @@ func (request *request) convertVersionError(err error) error {
 type versioningDocument struct {
 	XMLName xml.Name          `xml:"http://s3.amazonaws.com/doc/2006-03-01/ VersioningConfiguration"`
 	Status  client.Versioning `xml:",omitempty"`
+	// MFADelete is present with Status, because the request that has set that may have stated it too.
+	MFADelete string `xml:"MfaDelete,omitempty"`
 }
 
 func handleGetBucketVersioning(_ controller, ctx fiber.Ctx) (*controllers.Response, error) {
 	request := getRequest(ctx.RequestCtx())
 	bucket, err := request.getClient().GetBucket(request.ctx, request.target.bucket)
-	return &controllers.Response{Data: versioningDocument{Status: bucket.Versioning}}, request.convertError(err)
+	document := versioningDocument{Status: bucket.Versioning}
+	if bucket.Versioning != client.Unversioned {
+		document.MFADelete = mfaDisabled
+	}
+	return &controllers.Response{Data: document}, request.convertError(err)
 }
 
 // parseVersioningDocument returns client.VersioningEnabled or client.VersioningSuspended.
@@ -95,7 +102,7 @@ func parseVersioningDocument(body []byte) (client.Versioning, error) {
 		return "", malformed
 	case len(document.Others) > 0:
 		return "", newNotImplementedError("Versioning with %.64q", document.Others[0].XMLName.Local)
-	case slices.ContainsFunc(document.MFADeletes, func(value string) bool { return value != "Disabled" }):
+	case slices.ContainsFunc(document.MFADeletes, func(value string) bool { return value != mfaDisabled }):
 		return "", newNotImplementedError("MFA delete")
 	case document.Statuses[0] != client.VersioningEnabled && document.Statuses[0] != client.VersioningSuspended:
 		return "", malformed

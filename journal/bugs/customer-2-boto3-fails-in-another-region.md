@@ -4,4 +4,6 @@
 
 **Cause.** boto3 ignores `AWS_REGION`. The gateway names its region only in the body of the refusal, which a HEAD lacks.
 
-**Open.** No fix has been tried. `TestRefusalOfAnotherRegionNamesTheRegionInAHeader` is expected to fail.
+**Fix.** Every refused signature has `x-amz-bucket-region`, and the quick start sets both variables.
+
+**Test.** `TestRefusalOfAnotherRegionNamesTheRegionInAHeader`.

@@ -4,4 +4,6 @@
 
 **Cause.** The gateway takes its own clock for the cluster's until its first self-test.
 
-**Open.** No fix has been tried. `TestStartingGatewayWithAWrongClockBlamesNoValidSignature` is expected to fail.
+**Fix.** Without a reading, the gateway looks up the request's key before it refuses a date. That reply has the cluster's time.
+
+**Test.** `TestSignaturesAreValidByTheClockOfTheCoordinators`, the cases of a starting gateway.
