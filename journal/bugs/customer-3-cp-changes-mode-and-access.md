@@ -4,4 +4,7 @@
 
 **Cause.** Only the permission bits are copied. With an ACL, the group's bits are its mask.
 
-**Open.** No fix has been tried. `TestWriteFileKeepsTheSpecialModeBits` is expected to fail. The ACL has no test.
+**Fix.** The new file is private until it has the owner, the ACL, the user's attributes and the whole mode, in that order. If the group or the owner cannot be kept,
+the caller's gains no right from the old bits.
+
+**Test.** `TestWriteFileKeepsTheSpecialModeBits`, `TestWriteFileKeepsExactlyTheACL`. No test runs without the privilege to change an owner.

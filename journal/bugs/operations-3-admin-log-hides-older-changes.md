@@ -4,4 +4,6 @@
 
 **Cause.** `--since` defaults to 30 days, also with `--caller`.
 
-**Open.** No fix has been tried. `TestLogOfACallerHasItsOldChanges` is expected to fail.
+**Fix.** `--caller` has no default age, and warns if no change has that caller. `at-risk --account` refuses an unknown account, unless the caller may not read accounts.
+
+**Test.** `TestLogOfACallerHasItsOldChanges`.

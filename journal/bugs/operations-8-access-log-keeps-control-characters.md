@@ -4,4 +4,6 @@
 
 **Cause.** The handlers of `slog` take them for printable.
 
-**Open.** No fix has been tried. `TestFormattedLoggerEscapesEveryControlCharacter` is expected to fail.
+**Fix.** Every log and every `--json` output passes a writer that escapes them. It searches each record for two bytes.
+
+**Test.** `TestOutputEscapesEveryControlCharacter`.

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"errors"
 	"fmt"
+	"math"
 	"unicode/utf8"
 
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
@@ -68,6 +69,7 @@ func validateActions(rule *metadatapb.LifecycleRule) error {
 		}
 	}
 	date := rule.GetExpirationUnixSeconds()
+	days := max(rule.GetExpirationDays(), rule.GetNoncurrentDays(), rule.GetAbortUploadDays())
 	hasObjectFilter := len(rule.GetTags()) > 0 || rule.SizeGreaterThan != nil || rule.SizeLessThan != nil
 	switch {
 	case expirationCount > 1:
@@ -76,6 +78,8 @@ func validateActions(rule *metadatapb.LifecycleRule) error {
 		return errors.New("it has no action")
 	case date < 0 || date > objectlimit.MaxDateUnixSeconds || date%secondsPerDay != 0:
 		return fmt.Errorf("the date is %d in Unix time, expected a midnight in UTC between 1970 and 9999", date)
+	case days > math.MaxInt32: // S3's documents have no larger number.
+		return fmt.Errorf("it has an age of %d days, expected at most %d", days, math.MaxInt32)
 	case rule.GetKeptNoncurrentCount() > maxKeptNoncurrentCount:
 		return fmt.Errorf("it keeps %d noncurrent versions, expected at most %d",
 			rule.GetKeptNoncurrentCount(), maxKeptNoncurrentCount)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,12 +20,31 @@ func wrapFlagValues(command *cobra.Command) {
 		case "stringToString":
 			flag.Value = assignmentsValue{flag.Value, map[string]bool{}}
 		}
+		if slices.Contains(selectorFlags, flag.Name) {
+			flag.Value = singleValue{flag.Value, flag}
+		}
 	}
 	command.Flags().VisitAll(wrapValue)
 	command.PersistentFlags().VisitAll(wrapValue)
 	for _, subcommand := range command.Commands() {
 		wrapFlagValues(subcommand)
 	}
+}
+
+// selectorFlags name what a command applies to, and take one value. Users can mistake them for lists.
+var selectorFlags = []string{"prefix", "id", "version-id"}
+
+// singleValue is a flag that may not be repeated. pflag keeps the last value.
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (value singleValue) Set(text string) error {
+	if value.flag.Changed {
+		return errors.New("the flag is repeated, expected one value")
+	}
+	return value.Value.Set(text)
 }
 
 // decimalValue is an integer flag in base 10. pflag takes a leading zero for base 8.

@@ -68,6 +68,7 @@ func addLogFlags(root *cobra.Command) error {
 
 func newLoggerWithLevel(output io.Writer, level slog.Level) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
+	output = escapingWriter{output: output, isJSON: isLogJSON}
 	if isLogJSON {
 		return slog.New(slog.NewJSONHandler(output, options))
 	}

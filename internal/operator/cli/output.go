@@ -13,7 +13,7 @@ const columnPadding = 2
 
 // WriteJSON writes value as one indented JSON document.
 func WriteJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
+	encoder := json.NewEncoder(escapingWriter{output: output, isJSON: true})
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }

@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/cli/adminaction"
 )
@@ -69,6 +71,12 @@ func (options *atRiskOptions) findAtRisk(
 	ctx context.Context, cluster cluster, nodeIDs []string,
 ) (report atRiskReport, err error) {
 	client := admin.New(cluster.coordinators)
+	if options.account != "" {
+		// A viewer may not read accounts, and gets the report all the same.
+		if _, err := client.GetAccount(ctx, options.account); errors.Is(err, controlerror.ErrNotFound) {
+			return report, err
+		}
+	}
 	current, err := client.GetFleet(ctx)
 	if err != nil {
 		return report, err

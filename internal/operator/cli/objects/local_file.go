@@ -14,6 +14,8 @@ import (
 const (
 	directoryMode = 0o777
 	fileMode      = 0o666
+	// privateFileMode applies until a replacement has the permissions of its original.
+	privateFileMode = 0o600
 )
 
 // writeFile atomically replaces the file name under directory with content, and
@@ -33,7 +35,7 @@ func writeFile(directory, name string, content io.Reader) error {
 	existing, statErr := root.Lstat(localName)
 	isReplacement := statErr == nil && existing.Mode().IsRegular()
 	if isReplacement {
-		mode = existing.Mode().Perm()
+		mode = privateFileMode
 	}
 	temporaryName := filepath.Join(filepath.Dir(localName), ".nimbara-"+rand.Text())
 	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
@@ -41,7 +43,7 @@ func writeFile(directory, name string, content io.Reader) error {
 		return err
 	}
 	if _, err = io.Copy(file, content); err == nil && isReplacement {
-		err = copyPermissions(file, existing)
+		err = copyPermissions(file, filepath.Join(directory, localName), existing)
 	}
 	if err == nil {
 		err = file.Sync()
@@ -55,16 +57,23 @@ func writeFile(directory, name string, content io.Reader) error {
 	return nil
 }
 
-// copyPermissions gives file the mode of original, and its owner and group as far as the process may.
-func copyPermissions(file *os.File, original os.FileInfo) error {
-	if err := file.Chmod(original.Mode().Perm()); err != nil {
-		return err
-	}
+// copyPermissions gives file the mode and the ACL of original, and its owner and group as far as the process may.
+// Another owner or group gains no right from them.
+func copyPermissions(file *os.File, originalPath string, original os.FileInfo) error {
 	// A process without privileges can set only a group of its own, and no owner.
 	status := original.Sys().(*syscall.Stat_t)
-	_ = file.Chown(-1, int(status.Gid))
-	_ = file.Chown(int(status.Uid), -1)
-	return nil
+	mode := original.Mode()
+	if file.Chown(-1, int(status.Gid)) != nil {
+		exclusiveGroupBits := (^mode & 0o007) << 3
+		mode &^= os.ModeSetgid | exclusiveGroupBits
+	}
+	if file.Chown(int(status.Uid), -1) != nil {
+		mode &^= os.ModeSetuid
+	}
+	if err := copyExtendedAttributes(file, originalPath); err != nil {
+		return err
+	}
+	return file.Chmod(mode) // It comes last, because a change of the owner or the ACL clears bits.
 }
 
 // createDirectory creates the untrusted name, which may be empty, under directory.

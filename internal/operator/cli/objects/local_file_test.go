@@ -81,3 +81,16 @@ func TestReplacedFileKeepsItsOwner(t *testing.T) {
 		t.Errorf("owner is %d:%d, expected %d for both", status.Uid, status.Gid, otherID)
 	}
 }
+
+func TestWriteFileKeepsTheSpecialModeBits(t *testing.T) {
+	const expectedMode = os.ModeSetuid | os.ModeSetgid | os.ModeSticky | 0o755
+	directory := t.TempDir()
+	path := filepath.Join(directory, "file")
+	testcheck.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, expectedMode)))
+	testcheck.RequireNoError(t, writeFile(directory, "file", strings.NewReader("content")))
+	info, err := os.Stat(path)
+	testcheck.RequireNoError(t, err)
+	if info.Mode() != expectedMode {
+		t.Errorf("mode is %s, expected %s", info.Mode(), expectedMode)
+	}
+}

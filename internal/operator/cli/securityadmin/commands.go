@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -139,21 +140,35 @@ func writeOrderKeyStatus(output io.Writer, status admin.OrderKeyStatus) {
 
 func newLogCommand() *cobra.Command {
 	command := &cobra.Command{Use: "log", Short: "List the changes by admins, with their callers", Args: cobra.NoArgs}
-	since := command.Flags().String("since", "30d", "list only changes of at most this age, such as 12h or 365d")
+	since := command.Flags().String("since", "30d", "list only changes of at most this age, such as 12h or 365d; "+
+		"--caller has no default")
 	caller := command.Flags().String("caller", "", "list only changes by the admin certificate with this name")
 	listChanges := func(ctx context.Context, run adminaction.Invocation) ([]admin.LoggedChange, error) {
-		maxAge, err := settings.ParseDuration(*since)
-		if err != nil || maxAge <= 0 {
-			return nil, fmt.Errorf("--since is %q, expected a positive duration such as 12h or 365d", *since)
+		var start time.Time
+		if *caller == "" || command.Flags().Changed("since") {
+			maxAge, err := settings.ParseDuration(*since)
+			if err != nil || maxAge <= 0 {
+				return nil, fmt.Errorf("--since is %q, expected a positive duration such as 12h or 365d", *since)
+			}
+			now, err := run.Client.GetWallTime(ctx)
+			if err != nil {
+				return nil, err
+			}
+			start = now.Add(-maxAge)
 		}
-		now, err := run.Client.GetWallTime(ctx)
-		if err != nil {
-			return nil, err
+		changes, err := run.Client.ListLoggedChanges(ctx, start)
+		if err != nil || *caller == "" {
+			return changes, err
 		}
-		changes, err := run.Client.ListLoggedChanges(ctx, now.Add(-maxAge))
-		return slices.DeleteFunc(changes, func(change admin.LoggedChange) bool {
-			return *caller != "" && change.Caller != *caller
-		}), err
+		callers := map[string]bool{}
+		for _, change := range changes {
+			callers[change.Caller] = true
+		}
+		if !callers[*caller] {
+			command.PrintErrf("Warning: no change has the caller %q. Check --caller. The callers are %q.\n",
+				*caller, slices.Sorted(maps.Keys(callers)))
+		}
+		return slices.DeleteFunc(changes, func(change admin.LoggedChange) bool { return change.Caller != *caller }), nil
 	}
 	return adminaction.Bind(command, listChanges, func(output io.Writer, changes []admin.LoggedChange) {
 		cli.WriteRow(output, "TIME", "CALLER", "ADDRESS", "METHOD", "REQUEST AND OUTCOME")

@@ -3,7 +3,6 @@ package securityadmin
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,6 +53,7 @@ func runLogCommand(t *testing.T, arguments ...string) string {
 	command := newLogCommand()
 	command.SetArgs(arguments)
 	command.SetOut(&output)
+	command.SetErr(&output)
 	testcheck.RequireNoError(t, command.ExecuteContext(t.Context()))
 	return output.String()
 }
@@ -66,14 +66,13 @@ func TestLogOfACallerHasItsOldChanges(t *testing.T) {
 	setAdminConfig(t, controltest.NewCluster(t, controltest.Options{Register: func(registrar grpc.ServiceRegistrar) {
 		securitypb.RegisterSecurityServer(registrar, singleChangeLog{change: change})
 	}}))
-	if output := runLogCommand(t, "--caller", change.CallerName, "--since", "365d"); !strings.Contains(output, change.Method) {
-		t.Fatalf("the log of a year is %q, expected %s", output, change.Method)
-	}
-	bug := testcheck.KnownBug{Name: "operations-3", ExpectedError: errors.New("the log omits a change of the caller")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if !strings.Contains(runLogCommand(t, "--caller", change.CallerName), change.Method) {
-			return bug.ExpectedError
+	for line, expected := range map[string]string{
+		"--caller stolen":             change.Method,
+		"--caller Stolen":             `no change has the caller "Stolen". Check --caller. The callers are ["stolen"]`,
+		"--caller stolen --since 30d": `no change has the caller "stolen"`,
+	} {
+		if output := runLogCommand(t, strings.Fields(line)...); !strings.Contains(output, expected) {
+			t.Errorf("the output of %s is %q, expected %q", line, output, expected)
 		}
-		return nil
-	})
+	}
 }
