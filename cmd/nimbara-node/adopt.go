@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,7 +20,8 @@ complete the copy, or start the current copy. Each missing piece can fail an aud
 node that lacks many is disqualified. Pieces that the network does not list are erased.
 Every other copy of the directory becomes outdated.
 
-The node must be stopped. Without --yes the command only compares the piece counts.
+The node must be stopped. Without --yes the command only compares the directory with
+the network's records, which can take minutes.
 If pieces/store.manifest is damaged, remove it first.`
 
 func newAdoptCommand() *cobra.Command {
@@ -31,10 +34,11 @@ func newAdoptCommand() *cobra.Command {
 		err := storagenode.AdoptStore(command.Context(), dataDirectory, func(adoption storagenode.Adoption) error {
 			_, err := fmt.Fprintf(output, "The directory has %d pieces. The network lists %d for this node.\n",
 				adoption.StoredPieceCount, adoption.ListedPieceCount)
-			if !isConfirmed {
-				return errors.New("nothing changed; repeat the command with --yes to adopt the directory")
+			if err != nil || isConfirmed {
+				return err
 			}
-			return err
+			_, err = fmt.Fprintln(output, describeMissingPieces(command.Context(), adoption))
+			return cmp.Or(err, errors.New("nothing changed; repeat the command with --yes to adopt the directory"))
 		})
 		if err != nil {
 			return err
@@ -46,6 +50,19 @@ func newAdoptCommand() *cobra.Command {
 	command.Long = adoptHelp
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "adopt the directory")
 	return command
+}
+
+func describeMissingPieces(ctx context.Context, adoption storagenode.Adoption) string {
+	result, err := adoption.ComparePieces(ctx)
+	switch {
+	case err != nil:
+		return fmt.Sprintf("The directory may lack listed pieces, whatever these totals are. Their comparison has failed: %v", err)
+	case result.MissingPieceCount == 0:
+		return fmt.Sprintf("A comparison with %d of %d shards has found no missing piece.", result.ComparedShardCount, result.ShardCount)
+	default:
+		return fmt.Sprintf("The directory lacks at least %d of the pieces that %d of %d shards list.",
+			result.MissingPieceCount, result.ComparedShardCount, result.ShardCount)
+	}
 }
 
 // checkDirectoryOwner keeps root from creating files that the node's user cannot read.

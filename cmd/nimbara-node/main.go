@@ -10,17 +10,17 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/cli"
 )
 
-func main() { cli.Execute(newRootCommand()) }
+func main() { cli.Execute(newRootCommand(probeWritesInChild)) }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(probeWrites func(directory string) error) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "nimbara-node",
 		Short: "Store pieces for a Nimbara network",
 		Example: `  nimbara-node init --data-dir /mnt/disk/nimbara --token TOKEN --address node.example.com:7777 --allocation 1TB
   nimbara-node run --data-dir /mnt/disk/nimbara`,
 	}
-	root.AddCommand(newInitCommand(), newRunCommand(), newStatusCommand(), newConfigureCommand(), newExitCommand())
-	root.AddCommand(newAdoptCommand())
+	root.AddCommand(newInitCommand(), newRunCommand(), newStatusCommand(probeWrites), newConfigureCommand(), newExitCommand())
+	root.AddCommand(newAdoptCommand(), newWriteProbeCommand())
 	return root
 }
 
@@ -61,13 +61,13 @@ func newRunCommand() *cobra.Command {
 	)
 }
 
-func newStatusCommand() *cobra.Command {
+func newStatusCommand(probeWrites func(directory string) error) *cobra.Command {
 	var asJSON bool
 	command := newNodeCommand(
 		"status",
 		"Show space, earnings, audits and exit progress of a running or stopped node",
 		func(command *cobra.Command, dataDirectory string) error {
-			status, err := storagenode.GetStatus(command.Context(), dataDirectory)
+			status, err := storagenode.GetStatus(command.Context(), dataDirectory, probeWrites)
 			if err != nil {
 				return err
 			}

@@ -23,7 +23,7 @@ import (
 func runCommand(t *testing.T, input string, arguments ...string) string {
 	t.Helper()
 	var output bytes.Buffer
-	root := newRootCommand()
+	root := newRootCommand(storagenode.ProbeWrites)
 	root.SetIn(strings.NewReader(input))
 	root.SetOut(&output)
 	root.SetArgs(arguments)
@@ -106,7 +106,7 @@ func TestOwnerCommands(t *testing.T) {
 }
 
 func TestSecondDataDirectoryIsRefused(t *testing.T) {
-	root := newRootCommand()
+	root := newRootCommand(storagenode.ProbeWrites)
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
 	root.SetArgs([]string{"run", "--data-dir", t.TempDir(), "--data-dir", t.TempDir()})

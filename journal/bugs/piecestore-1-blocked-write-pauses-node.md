@@ -6,6 +6,7 @@ A model that tested the product found it. During an `fsfreeze`, one small upload
 predicted a call's duration from earlier ones, which no sudden fault follows.
 
 **Fix.** They are removed. The only raw file call is the read with `RWF_NOWAIT`, which cannot block. `status` waits at most 15 s for its write probe.
+That runs in a child process, because a process with a blocked thread cannot exit.
 
 **Test.** `TestNodeServesReadsWhileItsFileSystemBlocksWrites` freezes the file system of a node's process. With the raw calls restored, that node stays offline.
 

@@ -7,3 +7,11 @@ A model that tested the product found it. With 9 silent coordinators, each reque
 **Fix.** All coordinators share 8 s, after which the page shows the local figures and the error.
 
 **Test.** `TestStatusPageAnswersWhileNoCoordinatorDoes`.
+
+## The owner's commands
+
+`status` and `adopt` also took 45 s, and `exit` 3 minutes. Two silent coordinators used up the page's 8 s although the others worked.
+
+**Fix.** These calls are hedged: a second coordinator is asked after 1 s, and another every 250 ms. With nine, they fail after 7.75 s, and `exit` after 22.75 s.
+
+**Test.** `TestOwnersCallEndsSoonAfterOneTimeoutWhileNoCoordinatorAnswers`.

@@ -66,6 +66,12 @@ func TestNodeServesReadsWhileItsFileSystemBlocksWrites(t *testing.T) {
 	}
 	testcheck.RequireNoError(t, exec.Command("fsfreeze", "--freeze", mountPoint).Run())
 	defer func() { testcheck.RequireNoError(t, exec.Command("fsfreeze", "--unfreeze", mountPoint).Run()) }()
+	statusOutput := make(chan []byte, 1)
+	statusCommand := cluster.NewCommand(t, "nimbara-node", "status", "--data-dir", dataDirectory)
+	go func() {
+		output, _ := statusCommand.Output() // The output shows a failure too.
+		statusOutput <- output
+	}()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if putObject(ctx, objectCount) == nil {
@@ -79,4 +85,12 @@ func TestNodeServesReadsWhileItsFileSystemBlocksWrites(t *testing.T) {
 		}
 		return nil
 	})
+	select {
+	case output := <-statusOutput:
+		if !bytes.Contains(output, []byte("has been blocked")) {
+			t.Errorf("status printed %q, expected the blocked write", output)
+		}
+	case <-time.After(devtest.WaitTimeout):
+		t.Errorf("status has not exited within %s", devtest.WaitTimeout)
+	}
 }

@@ -57,7 +57,7 @@ func TestOutdatedCopyOfNodeStaysRefusedUntilAdopted(t *testing.T) {
 	waitForOriginal := func(isRunning bool, problem string) {
 		t.Helper()
 		devtest.WaitUntil(t, func(ctx context.Context) error {
-			status, err := storagenode.GetStatus(ctx, original.DataDirectory)
+			status, err := storagenode.GetStatus(ctx, original.DataDirectory, storagenode.ProbeWrites)
 			actual := status.HeartbeatProblem
 			matchesProblem := strings.Contains(actual, problem) && (problem != "" || actual == "")
 			if err == nil && (status.Running != isRunning || !matchesProblem) {

@@ -133,6 +133,19 @@ func (store *Store) runWriteProbes(ctx context.Context) {
 	}
 }
 
+// HasRecoveryFault reports whether Open has failed to write. The store then takes no piece until it is opened again.
+func (store *Store) HasRecoveryFault() bool { return store.recoveryFault != nil }
+
+// WaitUntilWritable probes the disk of a store with HasRecoveryFault, until a write succeeds or ctx ends.
+func (store *Store) WaitUntilWritable(ctx context.Context) error {
+	for store.writeProbeFile(len(zeroBytes)) != nil {
+		if err := poll.SleepFor(ctx, store.extendProbeDelay()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (store *Store) extendProbeDelay() time.Duration {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()

@@ -33,6 +33,8 @@ type LogSummary struct {
 	// UnreadableSize and SkippedPieceCount are the loss within logs without an index file that Open has accepted.
 	UnreadableSize    int64 `json:"unreadable_size,omitempty"`
 	SkippedPieceCount int64 `json:"skipped_piece_count,omitempty"`
+	// Open has accepted erased records in the logs up to LastErasedLog.
+	LastErasedLog uint32 `json:"last_erased_log,omitempty"`
 }
 
 // getLogSummary returns nil for a store without a usable inventory. Only recovery calls it.
@@ -59,7 +61,7 @@ func (store *Store) takeInventory() (*LogSummary, []byte) {
 	logs := store.listLogs(func(*logFile) bool { return true })
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
-	summary := new(LogSummary)
+	summary := &LogSummary{LastErasedLog: uint32(store.lastErasedLog)}
 	var rows []byte
 	for index, log := range logs {
 		size := min(log.size, log.fileSize)

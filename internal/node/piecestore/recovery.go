@@ -47,6 +47,15 @@ func (store *Store) recoverState(options Options) error {
 	if err := store.checkCompleteness(); err != nil && !options.AcceptsLoss {
 		return err
 	}
+	if summary := store.getLogSummary(); summary != nil {
+		store.lastErasedLog = logNumber(summary.LastErasedLog)
+	}
+	if err := store.checkErasedRecords(cmp.Or(options.prefetchCount, defaultPrefetchCount)); err != nil {
+		if !options.AcceptsLoss {
+			return err
+		}
+		store.lastErasedLog = store.activeLog.number
+	}
 	// The evidence that an index file is stale ends with the next inventory or ID file.
 	for _, name := range staleIndexFiles {
 		store.recordRecoverySync(store.directory.Remove(name))
@@ -232,7 +241,7 @@ func (store *Store) indexRecords(log *logFile, handle File) error {
 // recordRecoverySync makes the store read-only if err, the result of a sync or a removal, is not nil.
 func (store *Store) recordRecoverySync(err error) {
 	if err != nil {
-		store.recoveryFault = fmt.Errorf("%w at the start; repair the disk and restart the node", err)
+		store.recoveryFault = fmt.Errorf("%w at the start", err)
 		store.recordWriteFault(store.recoveryFault)
 	}
 }

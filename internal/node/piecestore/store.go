@@ -108,8 +108,10 @@ type Store struct {
 	stepBytes    int64
 	owner        Owner
 	// recoveryFault is set if Open could not sync what it recovered. The index may then
-	// name records that are not durable, so no log is written or removed.
+	// name records that are not durable, so no log is written or removed until the next Open.
 	recoveryFault error
+	// lastErasedLog is LogSummary.LastErasedLog. Only Open writes it.
+	lastErasedLog logNumber
 	// supersededEntries awaits restoreSupersededRecords during Open.
 	supersededEntries []entry
 	openedAt          time.Time

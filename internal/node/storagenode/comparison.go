@@ -35,12 +35,7 @@ func (n *node) runComparisons(ctx context.Context) {
 	interval := cmp.Or(n.options.ScrubInterval, defaultScrubInterval)
 	current := newStoreComparison(n)
 	for delay := interval/2 + rand.N(interval); poll.SleepFor(ctx, delay) == nil; {
-		completedCount := 0
-		err := n.callOnce(ctx, n.session.Load(), reportTimeout,
-			func(ctx context.Context, service nodepb.NodeServiceClient) (err error) {
-				completedCount, err = current.compareShards(ctx, service)
-				return err
-			})
+		completedCount, err := current.runStep(ctx)
 		if err != nil {
 			n.logger.Debug("cannot compare the store with the network's records; retrying", "error", err)
 		}
@@ -63,10 +58,22 @@ type storeComparison struct {
 	// remainingShards has only shard 0 until a response sets hasShardCount.
 	remainingShards []int
 	hasShardCount   bool
+	missingCount    int
 }
 
 func newStoreComparison(n *node) *storeComparison {
 	return &storeComparison{node: n, seed: rand.Uint64(), remainingShards: []int{0}}
+}
+
+// runStep is compareShards at any coordinator.
+func (comparison *storeComparison) runStep(ctx context.Context) (completedCount int, err error) {
+	n := comparison.node
+	err = n.callOnce(ctx, n.session.Load(), reportTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		addedCount, err := comparison.compareShards(ctx, service)
+		completedCount += addedCount
+		return err
+	})
+	return completedCount, err
 }
 
 // compareShards requests the first remaining shards, and returns the number that it has completed.
@@ -126,6 +133,7 @@ func (comparison *storeComparison) queueMissingPieces(shard int, candidates []id
 			missingCount++
 		}
 	}
+	comparison.missingCount += missingCount
 	if missingCount > 0 {
 		comparison.node.logger.Warn("the store lacks pieces that the network lists; reporting them",
 			"shard", shard, "piece_count", missingCount)

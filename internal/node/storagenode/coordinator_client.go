@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -190,6 +191,26 @@ func (m *member) callOnce(
 	client := coordinatorClient{member: m}
 	defer client.closeConnection()
 	return client.callAny(ctx, current, timeout, call)
+}
+
+// callHedged is callOnce for a command of the node's owner. An attempt does not wait for the timeouts of the earlier ones,
+// so call must be idempotent.
+func callHedged[Response any](
+	ctx context.Context, m *member, current *session, timeout time.Duration,
+	call func(context.Context, nodepb.NodeServiceClient) (*Response, error),
+) (*Response, error) {
+	client := coordinatorClient{member: m}
+	defer client.closeConnection()
+	var reply atomic.Pointer[Response]
+	policy := attemptPolicy{timeout: timeout, firstHedgeDelay: time.Second, hedgeDelay: 250 * time.Millisecond}
+	err := client.runAttempts(ctx, current, policy, func(ctx context.Context, connection *callstream.SerialClient) error {
+		response, err := call(ctx, nodepb.NewNodeServiceClient(connection))
+		if err == nil {
+			reply.Store(response)
+		}
+		return err
+	})
+	return reply.Load(), err
 }
 
 // isRefusal reports whether err is a coordinator's decision about this node.

@@ -191,3 +191,22 @@ func TestNodeLeavesACoordinatorThatKeepsRejectingItsAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnersCallEndsSoonAfterOneTimeoutWhileNoCoordinatorAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current := &session{}
+		for port := range 9 {
+			current.CoordinatorAddresses = append(current.CoordinatorAddresses, fmt.Sprint("127.0.0.1:", port+1))
+		}
+		startedAt := time.Now()
+		// The call sends nothing, so no connection is dialed.
+		_, err := callHedged(t.Context(), &member{clientTLS: &tls.Config{MinVersion: tls.VersionTLS13}}, current, statusTimeout,
+			func(ctx context.Context, _ nodepb.NodeServiceClient) (*nodepb.GetStatusResponse, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+		if elapsed := time.Since(startedAt); err == nil || elapsed >= networkStatusTimeout {
+			t.Errorf("the call returned %v after %s, expected an error within %s", err, elapsed, networkStatusTimeout)
+		}
+	})
+}

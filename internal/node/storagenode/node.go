@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/tcpsegment"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
@@ -38,6 +39,15 @@ type Options struct {
 	TuneRuntime bool
 }
 
+// A store that Open could not write to is opened again once its disk accepts writes. Each start interrupts the reads, so the
+// delay doubles for a disk that passes the probes and still fails in Open.
+const (
+	minReopenDelay = time.Second
+	maxReopenDelay = 24 * time.Hour
+)
+
+var errDiskRecovered = errors.New("the disk accepts writes again")
+
 // node is a running storage node.
 type node struct {
 	*member
@@ -46,6 +56,8 @@ type node struct {
 	store   *piecestore.Store
 	handler *handler
 	counter *storeCounter
+	// reopenDelay precedes the first probe of a store with a recovery fault.
+	reopenDelay time.Duration
 
 	session atomic.Pointer[session]
 	// heartbeatProblem is empty if the last heartbeat was accepted.
@@ -56,12 +68,23 @@ type node struct {
 
 // Run runs the node in dataDirectory. When ctx ends it finishes the writes in
 // progress and returns nil.
-func Run(ctx context.Context, dataDirectory string, options Options) (err error) {
+func Run(ctx context.Context, dataDirectory string, options Options) error {
 	if options.TuneRuntime {
 		limitProcessors()
 	}
+	for reopenDelay := minReopenDelay; ; reopenDelay = poll.DoubleDelay(reopenDelay, minReopenDelay, maxReopenDelay) {
+		err := runUntilReopen(ctx, dataDirectory, options, reopenDelay)
+		if !errors.Is(err, errDiskRecovered) {
+			return err
+		}
+	}
+}
+
+// runUntilReopen returns errDiskRecovered, after at least reopenDelay, if the store must be opened again.
+func runUntilReopen(ctx context.Context, dataDirectory string, options Options, reopenDelay time.Duration) (err error) {
 	n := &node{
 		options:        options,
+		reopenDelay:    reopenDelay,
 		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		heartbeatDone:  make(chan struct{}, 1),
 		filtersChanged: make(chan struct{}, 1),
@@ -144,6 +167,9 @@ func (n *node) serveRequests(ctx context.Context) error {
 	recorder := newStateRecorder(n)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return n.runHeartbeats(ctx) })
+	if n.store.HasRecoveryFault() {
+		group.Go(func() error { return n.waitForDiskRecovery(ctx) })
+	}
 	loops := []func(context.Context){
 		n.store.RunMaintenance,
 		n.runFilterFetches,
@@ -162,6 +188,15 @@ func (n *node) serveRequests(ctx context.Context) error {
 	err = group.Wait()
 	recorder.saveState(true)
 	return err
+}
+
+// waitForDiskRecovery returns errDiskRecovered, or nil when ctx ends.
+func (n *node) waitForDiskRecovery(ctx context.Context) error {
+	if poll.SleepFor(ctx, n.reopenDelay) == nil && n.store.WaitUntilWritable(ctx) == nil {
+		n.logger.Info("the disk accepts writes; opening the piece store again")
+		return errDiskRecovered
+	}
+	return nil
 }
 
 // signalChannel sends to a channel of capacity 1 unless a signal is pending.

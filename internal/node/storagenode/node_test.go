@@ -35,7 +35,7 @@ func waitForOwnerStatus(
 ) {
 	t.Helper()
 	testcheck.WaitUntil(t, description, func() bool {
-		actual, err := storagenode.GetStatus(t.Context(), node.DataDirectory)
+		actual, err := storagenode.GetStatus(t.Context(), node.DataDirectory, storagenode.ProbeWrites)
 		testcheck.RequireNoError(t, err)
 		return actual.Space != nil && isSatisfied(actual)
 	})

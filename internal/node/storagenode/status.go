@@ -97,8 +97,8 @@ type ExitProgress struct {
 }
 
 // GetStatus describes the running or stopped node in dataDirectory. It succeeds also
-// when no coordinator is reachable.
-func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
+// when no coordinator is reachable. probeWrites has the result of ProbeWrites.
+func GetStatus(ctx context.Context, dataDirectory string, probeWrites func(directory string) error) (Status, error) {
 	loaded, err := loadMember(dataDirectory)
 	if err != nil {
 		return Status{}, err
@@ -113,16 +113,16 @@ func GetStatus(ctx context.Context, dataDirectory string) (Status, error) {
 		return Status{}, err
 	}
 	// A node cannot record a fault of the disk that holds its snapshot.
-	if err := checkWritableWithTimeout(dataDirectory); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := probeWithTimeout(probeWrites, dataDirectory); err != nil {
 		local.DiskProblem = fmt.Sprintf("the disk fails writes, so these figures may be outdated: %v", err)
 	}
 	return loaded.buildStatus(ctx, saved, local, isRunning), nil
 }
 
-// checkWritableWithTimeout leaves a blocked probe running, because no call can interrupt it.
-func checkWritableWithTimeout(directory string) error {
+// probeWithTimeout leaves a blocked probe running, because no call can interrupt it.
+func probeWithTimeout(probeWrites func(directory string) error, directory string) error {
 	result := make(chan error, 1)
-	go func() { result <- checkWritable(directory) }()
+	go func() { result <- probeWrites(directory) }()
 	select {
 	case err := <-result:
 		return err
@@ -131,8 +131,13 @@ func checkWritableWithTimeout(directory string) error {
 	}
 }
 
-func checkWritable(directory string) error {
+// ProbeWrites returns the error of a write to directory, unless that is a lack of permission. While the disk blocks
+// writes, the calling process cannot exit.
+func ProbeWrites(directory string) error {
 	file, err := os.CreateTemp(directory, ".write-probe")
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -154,18 +159,21 @@ func (m *member) buildStatus(ctx context.Context, current *session, local snapsh
 	if !local.UpdatedAt.IsZero() {
 		result.Space = &local.Usage
 	}
-	err := m.callOnce(ctx, current, statusTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
-		reply, err := service.GetStatus(ctx, &nodepb.GetStatusRequest{})
-		if err == nil {
-			result.NetworkStatus = convertNetworkStatus(reply)
-			result.Notices = listNotices(reply, result.AllocationBytes)
-		}
-		return err
-	})
+	reply, err := m.fetchRecord(ctx, current)
 	if err != nil {
 		result.NetworkError = err.Error()
+		return result
 	}
+	result.NetworkStatus = convertNetworkStatus(reply)
+	result.Notices = listNotices(reply, result.AllocationBytes)
 	return result
+}
+
+func (m *member) fetchRecord(ctx context.Context, current *session) (*nodepb.GetStatusResponse, error) {
+	return callHedged(ctx, m, current, statusTimeout,
+		func(ctx context.Context, service nodepb.NodeServiceClient) (*nodepb.GetStatusResponse, error) {
+			return service.GetStatus(ctx, &nodepb.GetStatusRequest{})
+		})
 }
 
 func convertNetworkStatus(reply *nodepb.GetStatusResponse) *NetworkStatus {
@@ -222,10 +230,10 @@ func RequestExit(ctx context.Context, dataDirectory string) error {
 		return err
 	}
 	saved, _ := loadSession(loaded.getPath(sessionFileName)) // The token has addresses too.
-	err = loaded.callOnce(ctx, saved, exitTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
-		_, err := service.RequestExit(ctx, &nodepb.RequestExitRequest{})
-		return err
-	})
+	_, err = callHedged(ctx, loaded, saved, exitTimeout,
+		func(ctx context.Context, service nodepb.NodeServiceClient) (*nodepb.RequestExitResponse, error) {
+			return service.RequestExit(ctx, &nodepb.RequestExitRequest{})
+		})
 	if err != nil {
 		return fmt.Errorf("request exit of node %s: %w", loaded.id, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/base/tomlfile"
 	"github.com/nimbara/nimbara/internal/coding/merkle"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/internal/node/storagenode"
 	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
@@ -124,6 +126,55 @@ func TestNodeWithUnwritableDiskServesReadsAndTellsItsOwner(t *testing.T) {
 		})
 		testcheck.RequireNoError(t, node.VerifyStripes(t, put, merkle.StripeRange{}))
 	})
+}
+
+type fileWithFailingSync struct {
+	piecestore.File
+	isFailing *atomic.Bool
+}
+
+func (file fileWithFailingSync) SyncData() error {
+	if file.isFailing.Load() {
+		return syscall.EIO
+	}
+	return file.File.SyncData()
+}
+
+func TestNodeTakesPiecesOnceTheDiskThatFailedItsStartRecovers(t *testing.T) {
+	runWithStoppedNodes(t, func(t *testing.T, node *nodetest.Node, put piecerpc.PutItem) {
+		var isFailing atomic.Bool
+		isFailing.Store(true)
+		node.Start(t, storagenode.Options{
+			WrapFile: func(_ string, opened piecestore.File) piecestore.File { return fileWithFailingSync{opened, &isFailing} },
+		})
+		waitForOwnerStatus(t, node, "the fault is shown", func(actual storagenode.Status) bool {
+			return strings.Contains(actual.DiskProblem, "at the start")
+		})
+		node.Network.WaitForState(t, "a heartbeat without free space", func(state *nodetest.State) bool {
+			return state.LastHeartbeat.GetFreeBytes() == 0
+		})
+		isFailing.Store(false)
+		node.Network.WaitForState(t, "a heartbeat with free space", func(state *nodetest.State) bool {
+			return state.LastHeartbeat.GetFreeBytes() > 0
+		})
+		testcheck.WaitUntil(t, "the old piece is served", func() bool { return node.VerifyStripes(t, put, merkle.StripeRange{}) == nil })
+		node.StorePieces(t, node.NewPut(t, 1000))
+	})
+}
+
+func TestAdoptionFindsAMissingPieceAlthoughTheTotalsAreEqual(t *testing.T) {
+	t.Parallel()
+	node, stop := startJoinedNode(t, 1)
+	node.StorePieces(t, node.NewPut(t, 1000))
+	stop()
+	node.Network.AccessState(func(state *nodetest.State) { state.ListedPieces = []ids.PieceID{{Number: 7}} })
+	testcheck.RequireNoError(t, storagenode.AdoptStore(t.Context(), node.DataDirectory, func(adoption storagenode.Adoption) error {
+		actual, err := adoption.ComparePieces(t.Context())
+		if expected := (storagenode.PieceComparison{MissingPieceCount: 1, ComparedShardCount: 1, ShardCount: 1}); actual != expected {
+			t.Errorf("the comparison is %+v, expected %+v", actual, expected)
+		}
+		return err
+	}))
 }
 
 func TestQuicklyFillingStoreSendsEarlyHeartbeat(t *testing.T) {

@@ -1,0 +1,85 @@
+package piecestore
+
+import (
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Open does not scan a log that has an index file. An interrupted copy can leave such a log with its size and without its
+// content, so Open reads the headers of a sample of the records.
+const (
+	// A sample of firstSampleSize finds a loss of 2% with a probability of 99.4%, for as many seeks.
+	firstSampleSize = 256
+	// secondSampleSize measures a loss of 1% with a standard error of 0.16%.
+	secondSampleSize = 4096
+)
+
+// checkErasedRecords queues the erased pieces that it finds, and returns ErrIncomplete if they are over 1/maxLossDivisor
+// of the sample. Only recovery calls it.
+func (store *Store) checkErasedRecords(concurrency int) error {
+	erased, sampleSize := store.findErasedRecords(firstSampleSize, concurrency)
+	if len(erased) > 0 && store.usage.PieceCount > firstSampleSize {
+		erased, sampleSize = store.findErasedRecords(secondSampleSize, concurrency)
+	}
+	erasedPages := map[location]bool{}
+	for index := range erased {
+		stored := &erased[index]
+		store.queueDamagedPiece(stored.getID())
+		store.faults.damage = fmt.Errorf("read log %s: %w", store.logs[stored.location.log].getFileName(logSuffix), ErrCorrupt)
+		erasedPages[location{log: stored.location.log, offset: stored.location.offset / pageSize}] = true
+	}
+	limit := max(1, sampleSize/maxLossDivisor)
+	if len(erased) <= limit || len(erasedPages) <= maxZeroedEndSize/pageSize {
+		return nil
+	}
+	return fmt.Errorf("%w: %d of %d sampled pieces are erased within their logs, the limit is %d: %w",
+		ErrIncomplete, len(erased), sampleSize, limit, store.faults.damage)
+}
+
+// findErasedRecords samples about targetSize of all live pieces, and returns those in an indexed log whose header is
+// readable and invalid. A read error is no loss: the piece stays in the index, and its requests get that error.
+func (store *Store) findErasedRecords(targetSize int64, concurrency int) (erased []entry, sampleSize int) {
+	// The sample depends only on the locations, so a restart reaches the same result.
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	hashLimit := uint64(min(targetSize<<32/max(store.usage.PieceCount-store.usage.TrashCount, 1), 1<<32))
+	sample := store.listEntries(func(stored *entry) bool {
+		hash := (uint64(stored.location.log)<<32 | uint64(stored.location.offset)) * fibonacciMultiplier
+		hash = (hash ^ hash>>32) * fibonacciMultiplier
+		return hash>>32 < hashLimit && stored.trashEpoch == 0
+	})
+	isErased := make([]bool, len(sample))
+	var reads errgroup.Group
+	reads.SetLimit(concurrency)
+	for index, stored := range sample {
+		log := store.logs[stored.location.log]
+		if log.indexFileSize > 0 && log.number > store.lastErasedLog && stored.getRange().end <= log.fileSize {
+			reads.Go(func() error {
+				isErased[index] = store.hasInvalidHeader(log, stored)
+				return nil
+			})
+		}
+	}
+	_ = reads.Wait() // No read returns an error.
+	for index, stored := range sample {
+		if isErased[index] {
+			erased = append(erased, stored)
+		}
+	}
+	return erased, len(sample)
+}
+
+func (store *Store) hasInvalidHeader(log *logFile, stored entry) bool {
+	handle, err := store.files.acquireFile(log, true)
+	if err != nil {
+		return false
+	}
+	defer store.files.releaseFile(log)
+	encoded := make([]byte, headerSize)
+	offset := int64(stored.location.offset)
+	if _, err := handle.ReadAt(encoded, offset); err != nil {
+		return false
+	}
+	_, isValid := parseHeader(encoded, log.salt, offset)
+	return !isValid
+}

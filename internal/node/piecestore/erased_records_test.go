@@ -1,0 +1,50 @@
+package piecestore
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+func TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted(t *testing.T) {
+	t.Parallel()
+	const allocation = 64 << 20
+	for _, test := range []struct {
+		pieceCount, erasedPeriod int
+		isRefused                bool
+	}{{200, 4, true}, {200, 200, false}, {6000, 25, true}, {6000, 400, false}} {
+		root := newMemoryDirectory()
+		store := openTestStore(t, root, allocation)
+		pieces := newPieces(test.pieceCount, 30<<20/test.pieceCount)
+		testcheck.RequireNoError(t, errors.Join(store.Put(pieces[:len(pieces)/2])...))
+		putEachPiece(t, store, pieces[len(pieces)/2:]...)
+		testcheck.RequireNoError(t, errors.Join(store.SaveManifest(1), store.Compact(t.Context())))
+		var kept []Piece
+		for index, piece := range pieces {
+			stored := store.findEntry(piece.ID)
+			if index%test.erasedPeriod != 0 || store.logs[stored.location.log].indexFileSize == 0 {
+				kept = append(kept, piece)
+				continue
+			}
+			file, offset := findRecord(store, piece.ID)
+			clear(file.content[offset:stored.getRange().end])
+		}
+
+		_, err := openDirectory(root, Options{Allocation: allocation})
+		if errors.Is(err, ErrIncomplete) != test.isRefused {
+			t.Fatalf("%+v: Open returned %v", test, err)
+		}
+		store, err = openDirectory(root, Options{Allocation: allocation, AcceptsLoss: true})
+		testcheck.RequireNoError(t, err)
+		if test.isRefused && (len(store.TakeDamagedPieces()) == 0 || store.GetDiskFault() == nil) {
+			t.Errorf("%+v: disk fault is %v, expected one, and damaged pieces to report", test, store.GetDiskFault())
+		}
+		testcheck.RequireNoError(t, store.SaveInventory())
+		for range 2 {
+			store = openTestStore(t, root, allocation)
+			testcheck.RequireNoError(t, store.SaveInventory())
+		}
+		requireStored(t, store, kept...)
+	}
+}
