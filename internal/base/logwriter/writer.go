@@ -11,14 +11,18 @@ import (
 const (
 	// maxBacklogSize is the number of unwritten bytes from which lines are dropped.
 	maxBacklogSize = 4 << 20
+	// maxBurstSize replaces maxBacklogSize until Options.StallTimeout has passed.
+	maxBurstSize = 32 << 20
 	// maxReusedSize bounds the buffer that is kept between writes.
 	maxReusedSize = 256 << 10
 )
 
 // Options configures a Writer. Each field is optional.
 type Options struct {
-	// BatchDelay is the pause after each write, in which further lines collect.
+	// BatchDelay is the pause after each small write, in which further lines collect.
 	BatchDelay time.Duration
+	// StallTimeout is the duration of one write and its pause from which the destination counts as blocked.
+	StallTimeout time.Duration
 	// OnDrop receives each number of dropped lines at once, and must not block or log.
 	OnDrop func(lineCount int)
 	// OnError receives the first of consecutive errors of the destination.
@@ -41,6 +45,8 @@ type Writer struct {
 	droppedCount int
 	// drained is set while a goroutine writes the backlog, and is closed when that goroutine ends.
 	drained chan struct{}
+	// batchStartedAt is the time at which that goroutine started, or last took the backlog.
+	batchStartedAt time.Time
 }
 
 // New returns a Writer for destination.
@@ -52,16 +58,23 @@ func New(destination io.Writer, options Options) *Writer {
 func (writer *Writer) Write(line []byte) (int, error) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if len(writer.backlog) >= maxBacklogSize {
+	if writer.isFull() {
 		writer.countDroppedLines(1)
 		return len(line), nil
 	}
 	writer.backlog = append(writer.backlog, line...)
 	if writer.drained == nil {
 		writer.drained = make(chan struct{})
+		writer.batchStartedAt = time.Now()
 		go writer.writeBacklog()
 	}
 	return len(line), nil
+}
+
+// isFull is called with the mutex held.
+func (writer *Writer) isFull() bool {
+	size := len(writer.backlog)
+	return size >= maxBurstSize || size >= maxBacklogSize && time.Since(writer.batchStartedAt) >= writer.options.StallTimeout
 }
 
 // countDroppedLines is called with the mutex held.
@@ -83,7 +96,9 @@ func (writer *Writer) writeBacklog() {
 		if cap(batch) <= maxReusedSize {
 			writer.spare = batch[:0]
 		}
-		time.Sleep(writer.options.BatchDelay)
+		if len(batch) <= maxReusedSize {
+			time.Sleep(writer.options.BatchDelay)
+		}
 	}
 }
 
@@ -124,6 +139,7 @@ func (writer *Writer) takeBacklog() []byte {
 	}
 	writer.backlog = writer.spare
 	writer.spare = nil
+	writer.batchStartedAt = time.Now()
 	return batch
 }
 

@@ -19,8 +19,10 @@ import (
 const (
 	// accessLogFileCount files, including the current one, share the size limit.
 	accessLogFileCount = 10
-	// accessLogBatchDelay limits the writes to 50 a second, and the log to a backlog in that time: 200 MB/s.
+	// accessLogBatchDelay limits the small writes to 50 a second.
 	accessLogBatchDelay = 20 * time.Millisecond
+	// accessLogStallTimeout is the duration of a write from which the destination counts as blocked.
+	accessLogStallTimeout = time.Second
 )
 
 // openAccessLog returns a nil logger if the access log is off. It has its own queue and destination, so that
@@ -45,8 +47,9 @@ func openAccessLog(settings *config.Gateway, errorLogger *slog.Logger) (logger *
 	})
 	errorLimit := rate.Sometimes{Interval: time.Minute}
 	writer := logwriter.New(destination, logwriter.Options{
-		BatchDelay: accessLogBatchDelay,
-		OnDrop:     func(lineCount int) { droppedLineCounter.Add(float64(lineCount)) },
+		BatchDelay:   accessLogBatchDelay,
+		StallTimeout: accessLogStallTimeout,
+		OnDrop:       func(lineCount int) { droppedLineCounter.Add(float64(lineCount)) },
 		OnError: func(err error) {
 			errorLimit.Do(func() { errorLogger.Warn("cannot write the access log", "error", err) })
 		},

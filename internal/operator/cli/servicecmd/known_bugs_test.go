@@ -2,8 +2,6 @@ package servicecmd
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -61,12 +59,9 @@ func TestAccessLogOnAWorkingDiskKeepsABurstOfLines(t *testing.T) {
 		}
 		flush()
 	})
-	bug := testcheck.KnownBug{Name: "overload-5", ExpectedError: errors.New("lines were dropped")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		content, err := os.ReadFile(file.Name())
-		if lineCount := bytes.Count(content, []byte("deletion")); err == nil && lineCount < deletionCount {
-			return fmt.Errorf("the log has %d deletions, expected %d: %w", lineCount, deletionCount, bug.ExpectedError)
-		}
-		return err
-	})
+	content, err := os.ReadFile(file.Name())
+	testcheck.RequireNoError(t, err)
+	if lineCount := bytes.Count(content, []byte("deletion")); lineCount != deletionCount {
+		t.Errorf("the log has %d deletions, expected %d", lineCount, deletionCount)
+	}
 }
