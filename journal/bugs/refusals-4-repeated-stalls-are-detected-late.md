@@ -5,7 +5,12 @@ A model that tested the product found it. When a gateway's coordinator connectio
 
 **Cause.** A stall doubles the timeout for a minute, and fast replies do not lower it.
 
-**Open.** The doubling lets a large message pass a slow link, on which small ones are answered quickly too.
+**Fix.** A timeout of 2 s lasts for 4 s, and one of 4 s for 16 s. A large message is repeated at once, and so still reaches the long timeouts, which last for a minute.
+Stalls that are over 4 s apart no longer add up. Only three in a row still raise the timeout for the stalls of the next minute.
+
+**Cost.** On a slow link, a message that takes 1 to 4 s is more often sent again.
+
+**Earlier attempts.** The doubling lets a large message pass a slow link, on which small ones are answered quickly too.
 
 | Candidate | Result |
 |---|---|
@@ -13,4 +18,4 @@ A model that tested the product found it. When a gateway's coordinator connectio
 | Count received bytes as progress, and do not double | By analysis, a large request causes no reply until it has arrived |
 | Count acknowledged bytes too | By analysis, a proxy acknowledges them whether its next link is slow or stalled |
 
-**Test.** `TestFastRepliesLowerARaisedStallTimeout` is expected to fail.
+**Test.** `TestFastRepliesLowerARaisedStallTimeout`.

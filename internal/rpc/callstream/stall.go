@@ -13,7 +13,7 @@ const (
 	// fails. It exceeds two consecutive TCP retransmission timeouts. gRPC's keepalive would take
 	// 20 s, and does not detect a stream that stalls on a working connection.
 	minStallTimeout = time.Second
-	// For raisedTimeoutDuration, the successor of a stalled stream has twice its timeout, up to
+	// For up to raisedTimeoutDuration, the successor of a stalled stream has twice its timeout, up to
 	// maxStallTimeout. So a large message passes a slow link after a few attempts.
 	maxStallTimeout       = 16 * time.Second
 	raisedTimeoutDuration = time.Minute
@@ -28,6 +28,13 @@ type stallError struct {
 }
 
 func (stall *stallError) Error() string { return fmt.Sprintf("no reply within %s", stall.timeout) }
+
+// getRaisedDuration returns the age up to which a stream keeps its initial timeout: 4 s for one of 2 s, and 16 s
+// for one of 4 s. A large message is repeated at once, and so stalls consecutive streams until it passes. Separate
+// stalls do not add up. The long timeouts last, because one request has no time to reach them again.
+func getRaisedDuration(timeout time.Duration) time.Duration {
+	return min(timeout*(timeout/minStallTimeout), raisedTimeoutDuration)
+}
 
 // detectStall fails the stream if it stalls, and returns when it has failed. It counts checks
 // instead of measuring time, so that a pause of this process is not a stall.
@@ -56,7 +63,7 @@ func (stream *clientStream) detectStall(openDuration time.Duration) {
 			return
 		}
 		timeout := minStallTimeout
-		if age < raisedTimeoutDuration {
+		if age < getRaisedDuration(stream.initialStallTimeout) {
 			timeout = stream.initialStallTimeout
 		}
 		timeout = min(max(timeout, latencyTimeout), maxStallTimeout)

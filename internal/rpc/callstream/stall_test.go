@@ -3,7 +3,6 @@ package callstream
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -84,22 +83,18 @@ func TestStallTimeoutFallsAfterASlowHandshake(t *testing.T) {
 }
 
 func TestFastRepliesLowerARaisedStallTimeout(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "refusals-4", ExpectedError: errors.New("the second stall was detected late")}
 	testcheck.SerializeVirtualTimers(t)
 	synctest.Test(t, func(t *testing.T) {
-		testcheck.ExpectFailure(t, bug, func() error {
-			f := newFixture(t)
-			for _, detectionError := range []error{errors.New("the first stall was not detected"), bug.ExpectedError} {
-				for range 30 {
-					testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
-					time.Sleep(time.Second)
-				}
-				if !f.detectsStallWithin(t.Context(), minStallTimeout) {
-					return detectionError
-				}
+		f := newFixture(t)
+		for index, replyCount := range []int{30, 30, 5} {
+			for range replyCount {
+				testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+				time.Sleep(time.Second)
 			}
-			return nil
-		})
+			if !f.detectsStallWithin(t.Context(), minStallTimeout) {
+				t.Fatalf("stall %d was not detected after %s", index, minStallTimeout)
+			}
+		}
 	})
 }
 
