@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/nimbara/nimbara/internal/base/hostdial"
 	"github.com/nimbara/nimbara/internal/replication/consensus"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -177,7 +178,7 @@ func (t *Transport) checkHello(hello *pb.Hello) error {
 func (t *Transport) dial(member, address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	// gRPC reduces the error of a dial to its text.
 	dialTCP := func(ctx context.Context, address string) (net.Conn, error) {
-		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		connection, err := hostdial.DialTCP(ctx, address)
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			t.config.Handler.ReportRefusal(member)
 		}

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/nimbara/nimbara/internal/auth/pki"
+	"github.com/nimbara/nimbara/internal/base/hostdial"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
@@ -188,7 +189,9 @@ func NewDialOptions(config *tls.Config) []grpc.DialOption {
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{Timeout: tcpDialTimeout}).DialContext(ctx, "tcp", address)
+			ctx, cancel := context.WithTimeout(ctx, tcpDialTimeout)
+			defer cancel()
+			return hostdial.DialTCP(ctx, address)
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: KeepaliveInterval}),
 		grpc.WithStaticStreamWindowSize(FlowControlWindow),
