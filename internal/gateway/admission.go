@@ -61,14 +61,16 @@ func (request *request) admitAccount() (err error) {
 	admissionContext := fairshare.WithAccount(request.ctx, accountID)
 	request.ctx = admission.WithOperation(fairshare.WithAccount(request.ctx, accountID))
 
-	getClientConnection(request.http).owner = connectionOwner{accountID: accountID}
+	if !request.preventEviction(connectionOwner{accountID: accountID}) {
+		overloadCounter.Inc()
+		return errSlowDown
+	}
 	if request.tryReserveKeyCall() {
 		return nil
 	}
 	connection := request.filter.busyConnections.TryAcquire(admissionContext, 1)
 	if connection == nil {
 		overloadCounter.Inc()
-		request.http.SetConnectionClose()
 		return errSlowDown
 	}
 	request.addCleanup(connection.Release)
@@ -79,6 +81,15 @@ func (request *request) admitAccount() (err error) {
 		return errSlowDown
 	}
 	return nil
+}
+
+// preventEviction reports whether the request's connection keeps its slot until the cleanups.
+func (request *request) preventEviction(owner connectionOwner) (hasSlot bool) {
+	connection := getClientConnection(request.http)
+	connection.owner = owner
+	idle := request.filter.idleConnections
+	request.addCleanup(func() { idle.addConnection(connection, owner) })
+	return idle.removeConnection(connection)
 }
 
 // selectGate returns a gate whose permits stand for memory, unless the request needs little outside the client's budgets.

@@ -147,6 +147,8 @@ func TestGateway(t *testing.T) {
 	t.Run("StalledUploadsBlockNoRevocation", func(t *testing.T) { testStalledUploadsBlockNoRevocation(t, cluster) })
 	t.Run("SaturatedGatewayAnswersSlowDown", func(t *testing.T) { testSaturatedGatewayAnswersSlowDown(t, cluster) })
 	t.Run("IdleConnectionsBlockNoAccount", func(t *testing.T) { testIdleConnectionsBlockNoAccount(t, cluster) })
+	t.Run("UnauthenticatedBodiesBlockNoAccount", func(t *testing.T) { testUnauthenticatedBodiesBlockNoAccount(t, cluster) })
+	t.Run("RefusalsAreDelayed", func(t *testing.T) { testRefusalsAreDelayedWithoutBlockingOthers(t, cluster) })
 	t.Run("ExcessConnectionBlocksNoOther", func(t *testing.T) { testSilentExcessConnectionBlocksNoOther(t, cluster) })
 	t.Run("UnreadResponsesDoNotDelayTheStop", func(t *testing.T) { testUnreadResponsesDoNotDelayTheStop(t, cluster) })
 	t.Run("UnreadListingsHaveAMemoryLimit", func(t *testing.T) { testUnreadListingsHaveAMemoryLimit(t, cluster) })

@@ -54,10 +54,13 @@ type clientConnection struct {
 	isStalled     atomic.Bool
 	hasUnreadBody atomic.Bool
 	// isExcess is set for a connection beyond the limit, whose request is refused.
-	isExcess bool
+	isExcess atomic.Bool
 	owner    connectionOwner
-	// idleElement is nil outside idleConnections.
+	// idleElement is nil outside idleConnections, and otherwise in the queue of idleOwner.
 	idleElement *list.Element
+	idleOwner   connectionOwner
+	// deferred, once it is set, receives the writes, and Close has no effect.
+	deferred atomic.Pointer[deferredResponse]
 	// isPolling makes Read time out instead of waiting.
 	isPolling bool
 
@@ -65,6 +68,8 @@ type clientConnection struct {
 	mutex sync.Mutex
 	// isActive is set from the end of a request's headers to the end of its response.
 	isActive, isStopping atomic.Bool
+	// stopped is closed when isStopping is set.
+	stopped chan struct{}
 }
 
 func newClientConnection(socket *net.TCPConn, stallTimeout time.Duration) *clientConnection {
@@ -72,7 +77,8 @@ func newClientConnection(socket *net.TCPConn, stallTimeout time.Duration) *clien
 	return &clientConnection{
 		Conn: socket, socket: socket, stallTimeout: stallTimeout, deliveries: &deliveryTracker{socket: socket},
 		address: socket.RemoteAddr().String(),
-		owner:   connectionOwner{address: socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()},
+		owner:   newAddressOwner(socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()),
+		stopped: make(chan struct{}),
 	}
 }
 
@@ -97,7 +103,9 @@ func (connection *clientConnection) setActive(isActive bool) {
 func (connection *clientConnection) stopWhenIdle() {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	connection.isStopping.Store(true)
+	if !connection.isStopping.Swap(true) {
+		close(connection.stopped)
+	}
 	if !connection.isActive.Load() {
 		_ = connection.SetReadDeadline(time.Now()) // It fails only for a closed socket.
 	}
@@ -116,6 +124,14 @@ func (connection *clientConnection) Read(destination []byte) (int, error) {
 }
 
 func (connection *clientConnection) Write(data []byte) (int, error) {
+	if response := connection.deferred.Load(); response != nil {
+		response.output = append(response.output, data...)
+		return len(data), nil
+	}
+	return connection.writeSocket(data)
+}
+
+func (connection *clientConnection) writeSocket(data []byte) (int, error) {
 	writtenSize, err := connection.writeUntilStalled(data)
 	connection.deliveries.addWrittenBytes(writtenSize)
 	if err != nil {
@@ -150,6 +166,20 @@ func (connection *clientConnection) writeUntilStalled(data []byte) (writtenSize 
 }
 
 func (connection *clientConnection) Close() error {
+	if connection.deferred.Load() != nil {
+		return nil
+	}
+	return connection.closeSocket()
+}
+
+// abortTransfers ends every wait for the client. A connection with a deferred response has none.
+func (connection *clientConnection) abortTransfers() {
+	if connection.deferred.Load() == nil {
+		_ = connection.socket.Close() // It may be closed already.
+	}
+}
+
+func (connection *clientConnection) closeSocket() error {
 	connection.deliveries.finishChunks()
 	if connection.hasUnreadBody.Load() && connection.socket.CloseWrite() == nil {
 		time.Sleep(lingerDuration)

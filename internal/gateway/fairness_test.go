@@ -113,3 +113,50 @@ func testIdleConnectionsBlockNoAccount(t *testing.T, cluster *devtest.Cluster) {
 		checkEqual(t, "status on an old connection", readStatus(t, connection), http.StatusOK)
 	}
 }
+
+// The gateway reads a document before it authenticates its request. Each interim status shows that it waits for one.
+func testUnauthenticatedBodiesBlockNoAccount(t *testing.T, cluster *devtest.Cluster) {
+	const maxConnections = 64
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		config.MaxConnections = maxConnections
+		config.StallTimeout = time.Hour
+	}))
+	f.HTTP.CloseIdleConnections()
+	for range 4 * maxConnections {
+		connection := f.dialGateway(t)
+		_, err := fmt.Fprintf(connection, "POST /%s?delete HTTP/1.1\r\nHost: %s\r\nAuthorization: none\r\n"+
+			"Content-Length: 100\r\nExpect: 100-continue\r\n\r\n", *f.bucket, f.Address)
+		testcheck.RequireNoError(t, err)
+		readStatus(t, connection)
+	}
+	connection := f.sendPrefix(t, f.newRequest(t, http.MethodHead, "", nil), nil, 0)
+	checkEqual(t, "status on a new connection", readStatus(t, connection), http.StatusOK)
+}
+
+// The refused requests exceed the free connections, so the first ones are evicted during their delay.
+func testRefusalsAreDelayedWithoutBlockingOthers(t *testing.T, cluster *devtest.Cluster) {
+	const maxConnections, accountShare, refusedCount, minDelay = 64, 48, 32, 2 * time.Second
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "https", func(config *gateway.Config) {
+		config.MaxConnections = maxConnections
+		config.StallTimeout = time.Hour
+	}))
+	_, err := cluster.Admin.CreateAccount(t.Context(), *f.bucket, admin.AccountLimits{})
+	testcheck.RequireNoError(t, err)
+	other := f.withNewKey(t, *f.bucket, admin.KeyScope{}).withNewBucket(t)
+	for range accountShare {
+		checkEqual(t, "interim status", readStatus(t, f.sendExpectation(t, []byte("content"))), http.StatusContinue)
+	}
+	startedAt := time.Now()
+	var refused []net.Conn
+	for range refusedCount {
+		refused = append(refused, f.sendPrefix(t, f.newRequest(t, http.MethodHead, "", nil), nil, 0))
+	}
+	checkEqual(t, "status of the first refusal", readStatus(t, refused[0]), http.StatusServiceUnavailable)
+	if delay := time.Since(startedAt); delay < minDelay {
+		t.Errorf("the refusal arrived after %s, expected at least %s", delay, minDelay)
+	}
+	for _, connection := range refused[1:] {
+		checkEqual(t, "status of a refusal", readStatus(t, connection), http.StatusServiceUnavailable)
+	}
+	other.put(t, "object", nil)
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -40,6 +41,8 @@ type requestFilter struct {
 	busyConnections *fairshare.Semaphore
 	idleConnections *idleConnections
 	keyCalls        *keyCallReservations
+	// deferredCount counts the connections that have a deferredResponse.
+	deferredCount atomic.Int64
 	// selectGate chooses the gate of a request.
 	gate, configurationGate, deletionGate *overload.Gate
 	logger                                *slog.Logger
@@ -82,7 +85,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(exchange *fasthttp.RequestCtx) {
 		connection := getClientConnection(exchange)
-		filter.idleConnections.removeConnection(connection)
+		filter.idleConnections.addConnection(connection, connection.owner)
 		connection.setActive(true)
 		body := newWireBody(exchange, filter.stallTimeout)
 		request := &request{http: exchange, body: body, filter: filter, startedAt: time.Now()}
@@ -103,8 +106,11 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 			exchange.SetConnectionClose()
 			connection.hasUnreadBody.Store(true)
 		}
-		if connection.isExcess || connection.isStopping.Load() {
+		if connection.isExcess.Load() || connection.isStopping.Load() {
 			exchange.SetConnectionClose()
+		}
+		if !exchange.Response.IsBodyStream() && request.isRefusedForOverload() {
+			request.delayRefusal()
 		}
 	}
 }
@@ -176,7 +182,7 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) 
 			request.releasePermit()
 		}
 	}()
-	if getClientConnection(request.http).isExcess {
+	if getClientConnection(request.http).isExcess.Load() {
 		overloadCounter.Inc()
 		return errSlowDown
 	}

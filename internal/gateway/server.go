@@ -29,6 +29,11 @@ const (
 	// to be answered with SlowDown. Further ones are closed at once.
 	maxExcessConnections = 128
 	excessTimeout        = 2 * time.Second
+	// maxEvictedConnections have up to excessTimeout to finish a response. A further eviction closes the oldest.
+	maxEvictedConnections = 512
+	// maxUnstartedConnections keeps a burst in the kernel's queue while the processors are busy. Its connections
+	// would otherwise evict each other before their requests are read.
+	maxUnstartedConnections = 256
 	// acceptRetryDelay follows an error such as EMFILE. The connection waits in the kernel's queue.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -67,6 +72,10 @@ type connectionServer struct {
 	tls                      *tls.Config
 	servedSlots, excessSlots *semaphore.Weighted
 	connections              sync.WaitGroup
+	// unstarted has an element for each served connection whose goroutine has not run yet.
+	unstarted chan struct{}
+	// evicted has the last victims, oldest first. Only the accept loop uses it.
+	evicted []*clientConnection
 }
 
 // serve accepts connections until ctx ends, and then waits up to shutdownTimeout for their requests.
@@ -81,6 +90,7 @@ func serve(ctx context.Context, filter *requestFilter, settings Config) error {
 		filter:      filter,
 		servedSlots: semaphore.NewWeighted(int64(settings.MaxConnections)),
 		excessSlots: semaphore.NewWeighted(maxExcessConnections),
+		unstarted:   make(chan struct{}, maxUnstartedConnections),
 	}
 	if settings.Certificate != nil {
 		server.tls = &tls.Config{Certificates: []tls.Certificate{*settings.Certificate}, MinVersion: tls.VersionTLS12}
@@ -126,13 +136,15 @@ func (server *connectionServer) startConnection(ctx context.Context, socket *net
 	connection := newClientConnection(socket, server.filter.stallTimeout)
 	switch {
 	case server.servedSlots.TryAcquire(1) || server.evictIdleConnection():
-		server.filter.idleConnections.addConnection(connection)
+		server.filter.idleConnections.addConnection(connection, connection.owner)
+		server.unstarted <- struct{}{}
 		server.connections.Go(func() {
+			<-server.unstarted
 			defer server.releaseSlot(connection)
 			server.serveConnection(ctx, server.filter.ctx, connection)
 		})
 	case server.excessSlots.TryAcquire(1):
-		connection.isExcess = true
+		connection.isExcess.Store(true)
 		server.connections.Go(func() {
 			defer server.excessSlots.Release(1)
 			lifetime, cancel := context.WithTimeout(server.filter.ctx, excessTimeout)
@@ -152,13 +164,17 @@ func (server *connectionServer) evictIdleConnection() bool {
 		return false
 	}
 	victim.stopWhenIdle()
-	time.AfterFunc(excessTimeout, func() { _ = victim.socket.Close() }) // Its closing TLS alert can stall.
+	time.AfterFunc(excessTimeout, victim.abortTransfers)
+	server.evicted = append(server.evicted, victim)
+	if len(server.evicted) > min(maxEvictedConnections, int(server.filter.busyConnections.GetCapacity())) {
+		server.evicted[0].abortTransfers()
+		server.evicted = server.evicted[1:]
+	}
 	return true
 }
 
 func (server *connectionServer) releaseSlot(connection *clientConnection) {
-	server.filter.idleConnections.removeConnection(connection)
-	if !connection.isExcess { // An evicted connection has lost its slot.
+	if server.filter.idleConnections.takeSlot(connection) { // An evicted connection has lost its slot.
 		server.servedSlots.Release(1)
 	}
 }
@@ -172,12 +188,13 @@ func (server *connectionServer) serveConnection(ctx, lifetime context.Context, c
 		stream = &tlsConnection{Conn: tls.Server(connection, server.tls), transport: connection}
 	}
 	_ = server.http.ServeConn(stream) // The error is the client's, which has been answered if that was possible.
+	server.scheduleDeferredResponse(connection)
 }
 
 func (filter *requestFilter) markIdleConnection(stream net.Conn, state fasthttp.ConnState) {
 	if state == fasthttp.StateIdle {
 		connection := unwrapConnection(stream)
 		connection.setActive(false)
-		filter.idleConnections.addConnection(connection)
+		filter.idleConnections.addConnection(connection, connection.owner)
 	}
 }
