@@ -33,7 +33,8 @@ func (stall *stallError) Error() string { return fmt.Sprintf("no reply within %s
 // for one of 4 s. A large message is repeated at once, and so stalls consecutive streams until it passes. Separate
 // stalls do not add up. The long timeouts last, because one request has no time to reach them again.
 func getRaisedDuration(timeout time.Duration) time.Duration {
-	return min(timeout*(timeout/minStallTimeout), raisedTimeoutDuration)
+	factor := int(timeout / minStallTimeout)
+	return min(time.Duration(factor)*timeout, raisedTimeoutDuration)
 }
 
 // detectStall fails the stream if it stalls, and returns when it has failed. It counts checks
