@@ -149,7 +149,7 @@ func testRefusalsAreDelayedWithoutBlockingOthers(t *testing.T, cluster *devtest.
 	startedAt := time.Now()
 	var refused []net.Conn
 	for range refusedCount {
-		refused = append(refused, f.sendPrefix(t, f.newRequest(t, http.MethodHead, "", nil), nil, 0))
+		refused = append(refused, f.sendPrefix(t, f.newRequest(t, http.MethodGet, "/object", nil), nil, 0))
 	}
 	checkEqual(t, "status of the first refusal", readStatus(t, refused[0]), http.StatusServiceUnavailable)
 	if delay := time.Since(startedAt); delay < minDelay {
