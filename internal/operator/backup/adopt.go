@@ -1,14 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -24,6 +25,11 @@ import (
 
 const (
 	concurrentListings = 1024
+	// defaultBatchSegmentCount records take 300 MB. Each batch waits for its slowest node, and costs a connection to each node if
+	// those outnumber the pool. See journal/bugs/scale-1-reconcile-exhausts-connections.md.
+	defaultBatchSegmentCount = 512 << 10
+	// readPageSegmentCount segments take 40 MB in a verification.
+	readPageSegmentCount = 16 << 10
 	// maxOffersPerNode bounds the reads that a node causes in one segment. Repair gives a
 	// node a second piece of a segment only after the first has been replaced.
 	maxOffersPerNode = 4
@@ -33,7 +39,12 @@ const (
 type adopter struct {
 	coordinators *router.Router
 	config       verify.Config
+	observePage  func(step string, page []record.View)
+	progress     *restorepb.Progress
 	lostSince    clustertime.Time
+	// hasAdopted is set after the first scan, and lastSegment is the position in the current one.
+	hasAdopted  bool
+	lastSegment ids.SegmentID
 	// listErrors has an element for each node to ask. It is nil unless the node's listing has failed.
 	listErrors   map[ids.NodeAlias]error
 	adoptedCount atomic.Int64
@@ -51,6 +62,8 @@ type adopter struct {
 	mutex sync.Mutex
 	// isDeferred has the nodes with a piece that could not be read or adopted. They stay unlisted.
 	isDeferred map[ids.NodeAlias]bool
+	// result lacks AdoptedPieces and UnlistedNodes.
+	result Reconciliation
 }
 
 // newAdopter asks the unlisted nodes, and the others too while they get no filters.
@@ -58,12 +71,15 @@ func newAdopter(coordinators *router.Router, config verify.Config, progress *res
 	run := &adopter{
 		coordinators:      coordinators,
 		config:            config,
+		observePage:       config.ObservePage,
+		progress:          progress,
 		lostSince:         clustertime.Time(progress.GetIncarnation().GetLostSince()),
 		listErrors:        map[ids.NodeAlias]error{},
 		mayBeMarkedUnread: map[ids.NodeAlias]bool{},
 		isDeferred:        map[ids.NodeAlias]bool{},
 	}
 	run.config.HasFailed = run.hasFailed
+	run.config.ObservePage = nil // A verification sees only some segments of a batch.
 	run.canRecordUnreadNodes = progress.Incarnation != nil
 	for _, alias := range progress.UnlistedAliases {
 		run.listErrors[ids.NodeAlias(alias)] = nil
@@ -95,25 +111,29 @@ func (run *adopter) hasFailed(alias ids.NodeAlias) bool {
 	return hasFailed
 }
 
-// adoptAll is one verification, so that an unresponsive node costs its timeouts once.
-func (run *adopter) adoptAll(ctx context.Context) error {
-	shardCount, err := run.coordinators.GetShardCount(ctx)
-	if err != nil || len(run.listErrors) == 0 {
-		return err
-	}
-	return verifyOffers(ctx, run.config, func(ctx context.Context, visit func([]segmentOffers) error) error {
-		for shard := range ids.ShardID(shardCount) {
-			if err := run.scanOffers(ctx, shard, visit); err != nil {
-				return fmt.Errorf("scan shard %d: %w", shard, err)
-			}
+// scanBatches calls processBatch for the records after lastSegment, in order, and saves a checkpoint after each batch.
+func (run *adopter) scanBatches(ctx context.Context, step string, processBatch func(context.Context, []record.View) error) error {
+	source := verify.NewClusterSource(run.coordinators, verify.Scope{After: run.lastSegment})
+	return verify.MergePages(source, cmp.Or(run.config.BatchSegmentCount, defaultBatchSegmentCount), math.MaxInt64)(ctx, func(batch []record.View) error {
+		// A listing that ctx has ended is no failure of its node.
+		if err := cmp.Or(processBatch(ctx, batch), ctx.Err()); err != nil {
+			return err
 		}
-		return ctx.Err()
-	}, run.adoptBatch)
+		if observePage := run.observePage; observePage != nil {
+			observePage(step, batch)
+		}
+		run.lastSegment = batch[len(batch)-1].GetID()
+		run.config.Checkpoint.SaveIfDue(run.getCheckpoint)
+		return nil
+	})
 }
 
-// scanOffers merges the shard's records with the listings of all nodes, so that its
-// memory does not depend on the number of pieces.
-func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit func([]segmentOffers) error) error {
+func (run *adopter) getListingConcurrency() int {
+	return min(concurrentListings, run.config.GetMaxConcurrentNodes())
+}
+
+// adoptOffers asks each node whose listing has not failed for its recent pieces in batch.
+func (run *adopter) adoptOffers(ctx context.Context, batch []record.View) error {
 	var listings []*listing
 	for alias, err := range run.listErrors {
 		if err == nil {
@@ -125,52 +145,61 @@ func (run *adopter) scanOffers(ctx context.Context, shard ids.ShardID, visit fun
 			})
 		}
 	}
-	err := verify.ScanShard(ctx, run.coordinators, shard, verify.Scope{}, func(page []record.View) error {
-		offers := collectOffers(ctx, page, listings, min(concurrentListings, run.config.GetMaxConcurrentNodes()))
-		if observePage := run.config.ObservePage; observePage != nil {
-			observePage("adopt unlisted pieces", page)
-		}
-		for _, list := range listings {
-			if list.err != nil && !errors.Is(list.err, errListingUnsupported) {
-				run.failedNodes.Store(list.alias, true)
-			}
-		}
-		return visit(offers)
-	})
+	offers := collectOffers(ctx, batch, listings, run.getListingConcurrency())
 	for _, list := range listings {
 		run.listErrors[list.alias] = list.err
+		if list.err != nil && !errors.Is(list.err, errListingUnsupported) {
+			run.failedNodes.Store(list.alias, true)
+		}
 	}
-	return err
+	return verifyOffers(ctx, run.config, func(_ context.Context, visit func([]segmentOffers) error) error {
+		return visitChunks(offers, visit)
+	}, run.adoptBatch)
 }
 
-// collectOffers returns the segments of page of which some node holds an unlisted piece.
-func collectOffers(ctx context.Context, page []record.View, listings []*listing, concurrency int) []segmentOffers {
-	segmentIDs := make([]ids.SegmentID, len(page))
-	segments := make([]segmentOffers, len(page))
-	for index, view := range page {
-		segmentIDs[index] = view.GetID()
+// visitChunks divides items into the pages of a verification.
+func visitChunks[Item any](items []Item, visit func([]Item) error) error {
+	for chunk := range slices.Chunk(items, readPageSegmentCount) {
+		if err := visit(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitByShard yields consecutive items of one shard, at most maxCount at a time.
+func splitByShard[Item interface{ GetSegmentId() []byte }](items []Item, maxCount int) iter.Seq2[ids.ShardID, []Item] {
+	getShard := func(item Item) ids.ShardID { return ids.SegmentID(item.GetSegmentId()).Shard() }
+	return func(yield func(ids.ShardID, []Item) bool) {
+		for remaining := items; len(remaining) > 0; {
+			shard, count := getShard(remaining[0]), 1
+			for count < min(len(remaining), maxCount) && getShard(remaining[count]) == shard {
+				count++
+			}
+			if !yield(shard, remaining[:count]) {
+				return
+			}
+			remaining = remaining[count:]
+		}
+	}
+}
+
+// collectOffers returns the segments of batch of which some node holds an unlisted piece.
+func collectOffers(ctx context.Context, batch []record.View, listings []*listing, concurrency int) []segmentOffers {
+	segments := make([]segmentOffers, len(batch))
+	for index, view := range batch {
 		segments[index].stored = view
 	}
-	entries := make([][]piecelist.Entry, len(listings))
-	var fetches errgroup.Group
-	fetches.SetLimit(concurrency)
-	for index, list := range listings {
-		if !list.isExhausted() {
-			fetches.Go(func() error {
-				entries[index] = list.takeEntries(ctx, segmentIDs)
-				return nil
-			})
-		}
-	}
-	_ = fetches.Wait() // Each listing keeps its own error.
+	mutexes := make([]sync.Mutex, len(batch))
+	visitListings(ctx, batch, listings, concurrency, func(list *listing, index int, entry piecelist.Entry) {
+		mutexes[index].Lock()
+		defer mutexes[index].Unlock()
+		segments[index].addOffers(list.alias, entry.ListNumbers())
+	})
 	returnedNodes := map[ids.NodeAlias]bool{}
-	for listingIndex, list := range listings {
+	for _, list := range listings {
 		if list.err == nil && list.offersLostPieces {
 			returnedNodes[list.alias] = true
-		}
-		for _, entry := range entries[listingIndex] {
-			index, _ := slices.BinarySearchFunc(segmentIDs, entry.Segment, piecelist.CompareSegments)
-			segments[index].addOffers(list.alias, entry.ListNumbers())
 		}
 	}
 	for index := range segments {
@@ -179,7 +208,6 @@ func collectOffers(ctx context.Context, page []record.View, listings []*listing,
 	return slices.DeleteFunc(segments, func(segment segmentOffers) bool { return len(segment.offers) == 0 })
 }
 
-// adoptBatch requires that the segments of batch are in one shard.
 func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
 	view, _ := run.config.Cluster.GetView()
 	for piece, found := range defects {
@@ -196,8 +224,7 @@ func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defec
 		}
 		adoptions = append(adoptions, segment.selectAdoptions(defects, view.Nodes)...)
 	}
-	shard := batch[0].stored.GetID().Shard()
-	for chunk := range slices.Chunk(adoptions, metadata.MaxAdoptions) {
+	for shard, chunk := range splitByShard(adoptions, metadata.MaxAdoptions) {
 		request := &restorepb.AdoptPiecesRequest{Shard: uint32(shard), Command: &shardpb.AdoptPieces{Adoptions: chunk}}
 		response, err := CallReconciliation(ctx, run.coordinators, shard.Group(),
 			restorepb.ReconciliationClient.AdoptPieces, request)

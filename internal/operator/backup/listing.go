@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
@@ -27,56 +31,89 @@ const (
 
 var errListingUnsupported = errors.New("the node's release cannot list pieces")
 
-// listing reads the recent pieces of one node in one shard, in segment order.
+// listing reads the pieces of one node, in segment order.
 type listing struct {
 	config      *verify.Config
 	alias       ids.NodeAlias
 	minDeadline clustertime.Time
 	// offersLostPieces adds the pieces of any age that the metadata marks as lost on the node.
 	offersLostPieces bool
+	// hasFailed limits each page to one attempt.
+	hasFailed bool
 
-	// unread is the rest of the last page.
-	unread    []piecelist.Entry
+	// pageCount is that of the last shard.
 	pageCount int
-	// hasEnded is set after the last page, and after err.
-	hasEnded bool
-	err      error
+	err       error
 }
 
-func (list *listing) isExhausted() bool { return list.hasEnded && len(list.unread) == 0 }
-
-// takeEntries returns the node's entries for segments, which must be sorted and follow those of earlier calls.
-func (list *listing) takeEntries(ctx context.Context, segments []ids.SegmentID) (entries []piecelist.Entry) {
-	for len(segments) > 0 && !list.isExhausted() {
-		if len(list.unread) == 0 {
-			isAdmitted := list.config.DelayBudget.RunCall(list.alias, func() {
-				list.unread, list.err = list.fetchPageWithRetries(ctx, segments[0])
-			})
-			if !isAdmitted {
-				list.err = fmt.Errorf("node %d has exceeded its delay budget", list.alias)
-			}
-			list.hasEnded = len(list.unread) < piecelist.PageLength
-			continue
-		}
-		index, found := slices.BinarySearchFunc(segments, list.unread[0].Segment, piecelist.CompareSegments)
-		if index == len(segments) {
-			break
-		}
-		if found {
-			entries = append(entries, list.unread[0])
-			index++
-		}
-		segments = segments[index:]
-		list.unread = list.unread[1:]
+// visitListings calls visit with each entry of listings that has a segment of batch, and with the index of that. batch is
+// sorted. The calls for different nodes are concurrent. Each node needs one connection, however few the pool has.
+func visitListings(ctx context.Context, batch []record.View, listings []*listing, concurrency int,
+	visit func(list *listing, index int, entry piecelist.Entry),
+) {
+	segments := make([]ids.SegmentID, len(batch))
+	for index, view := range batch {
+		segments[index] = view.GetID()
 	}
-	return entries
+	var fetches errgroup.Group
+	fetches.SetLimit(concurrency)
+	for _, list := range listings {
+		fetches.Go(func() error {
+			list.err = list.visitEntries(ctx, segments, func(index int, entry piecelist.Entry) { visit(list, index, entry) })
+			return nil
+		})
+	}
+	_ = fetches.Wait() // Each listing keeps its own error.
 }
 
-func (list *listing) fetchPageWithRetries(ctx context.Context, firstSegment ids.SegmentID) ([]piecelist.Entry, error) {
+func (list *listing) visitEntries(ctx context.Context, segments []ids.SegmentID, visit func(int, piecelist.Entry)) error {
+	// Invariant: the entries of segments[:index] have been visited.
+	for index := 0; index < len(segments); {
+		shard := segments[index].Shard()
+		shardEnd := sort.Search(len(segments), func(other int) bool { return segments[other].Shard() > shard })
+		for list.pageCount = 0; index < shardEnd; {
+			entries, err := list.fetchPageWithinBudget(ctx, segments[index])
+			if err != nil {
+				return err
+			}
+			for _, entry := range entries {
+				offset, isFound := findSegment(segments[index:shardEnd], entry.Segment)
+				index += offset
+				if isFound {
+					visit(index, entry)
+					index++
+				}
+			}
+			if len(entries) < piecelist.PageLength {
+				index = shardEnd
+			}
+		}
+	}
+	return nil
+}
+
+// findSegment is an exponential search, because a node's next entry is near the start of segments.
+func findSegment(segments []ids.SegmentID, id ids.SegmentID) (index int, isFound bool) {
+	end := 1
+	for end < len(segments) && piecelist.CompareSegments(segments[end-1], id) < 0 {
+		end *= 4
+	}
+	return slices.BinarySearchFunc(segments[:min(end, len(segments))], id, piecelist.CompareSegments)
+}
+
+func (list *listing) fetchPageWithinBudget(ctx context.Context, firstSegment ids.SegmentID) (entries []piecelist.Entry, err error) {
 	list.pageCount++
 	if list.pageCount > maxListPages {
 		return nil, fmt.Errorf("node %d listed more than %d pages", list.alias, maxListPages)
 	}
+	isAdmitted := list.config.DelayBudget.RunCall(list.alias, func() { entries, err = list.fetchPageWithRetries(ctx, firstSegment) })
+	if !isAdmitted {
+		return nil, fmt.Errorf("node %d has exceeded its delay budget", list.alias)
+	}
+	return entries, err
+}
+
+func (list *listing) fetchPageWithRetries(ctx context.Context, firstSegment ids.SegmentID) ([]piecelist.Entry, error) {
 	for attempt := 1; ; attempt++ {
 		view, _ := list.config.Cluster.GetView()
 		node := view.Nodes.GetNode(list.alias)
@@ -84,7 +121,7 @@ func (list *listing) fetchPageWithRetries(ctx context.Context, firstSegment ids.
 			return nil, fmt.Errorf("node %d is unknown", list.alias)
 		}
 		entries, err := list.fetchPage(ctx, node, firstSegment)
-		isLastAttempt := attempt == maxListAttempts || !node.Facts.IsReachable()
+		isLastAttempt := attempt == maxListAttempts || list.hasFailed || !node.Facts.IsReachable()
 		if err == nil || errors.Is(err, errListingUnsupported) || isLastAttempt {
 			return entries, err
 		}

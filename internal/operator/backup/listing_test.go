@@ -67,14 +67,15 @@ func TestListingYieldsTheRecentPiecesOfKnownSegmentsAcrossPages(t *testing.T) {
 	for batch := range slices.Chunk(puts, piecerpc.MaxItems) {
 		node.StorePieces(t, batch...)
 	}
-	for page := range slices.Chunk(known, 300) {
-		for _, entry := range list.takeEntries(t.Context(), page) {
-			actual = append(actual, entry.Segment)
+	err := list.visitEntries(t.Context(), known, func(index int, entry piecelist.Entry) {
+		if entry.Segment != known[index] {
+			t.Errorf("entry %s has index %d, which is that of %s", entry.Segment, index, known[index])
 		}
-	}
-	if list.err != nil || list.pageCount != 3 || !slices.Equal(actual, expected) {
+		actual = append(actual, entry.Segment)
+	})
+	if err != nil || list.pageCount != 3 || !slices.Equal(actual, expected) {
 		t.Errorf("%d pages had %d segments and error %v, expected 3 with %d",
-			list.pageCount, len(actual), list.err, len(expected))
+			list.pageCount, len(actual), err, len(expected))
 	}
 }
 

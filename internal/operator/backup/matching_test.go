@@ -38,7 +38,12 @@ func TestAdoptionsMoveHoldersToTheirSecondPieces(t *testing.T) {
 func TestReturnedNodeOffersThePiecesThatWereMarkedUnread(t *testing.T) {
 	stored := newStoredSegment(t, record.Slot{Alias: 1, Lost: true}, record.Slot{Alias: 2, Lost: true})
 	// Neither node has a recent piece.
-	listings := []*listing{{alias: 1, offersLostPieces: true, hasEnded: true}, {alias: 2, hasEnded: true}}
+	_, config := startSingleNode(t)
+	view, _ := config.Cluster.GetView()
+	second := *view.Nodes.GetNode(1)
+	second.Alias = 2
+	config.Cluster = constantCluster{fleet.View{Nodes: view.Nodes.WithChanges(2, []fleet.Node{second})}, config.Cluster.GetKeyring()}
+	listings := []*listing{{config: &config, alias: 1, offersLostPieces: true}, {config: &config, alias: 2}}
 	var holders []uint32
 	for _, segment := range collectOffers(t.Context(), []record.View{stored}, listings, concurrentListings) {
 		for _, adoption := range segment.selectAdoptions(nil, &fleet.Table{}) {

@@ -55,6 +55,18 @@ func (segment *segmentOffers) offerLostPieces(holders map[ids.NodeAlias]bool) {
 	}
 }
 
+// selectContestedSlots returns the intact slots that an adoption could change: those with the number or the node of an offer.
+func (segment *segmentOffers) selectContestedSlots() *slotSet {
+	var selected slotSet
+	for number := range ids.PieceNumber(ids.TotalPieces) {
+		slot := segment.stored.GetSlot(number)
+		selected[number] = !slot.Lost && slices.ContainsFunc(segment.offers, func(offer heldPiece) bool {
+			return offer.Number == number || offer.alias == slot.Alias
+		})
+	}
+	return &selected
+}
+
 // encodeOffers returns records that together have a slot for each offer, for package verify to read.
 func (segment *segmentOffers) encodeOffers() (views []record.View, err error) {
 	decoded := segment.stored.ToSegment()
@@ -69,11 +81,7 @@ func (segment *segmentOffers) encodeOffers() (views []record.View, err error) {
 			}
 		}
 		remaining = conflicting
-		encoded, err := decoded.Encode()
-		if err != nil {
-			return nil, err
-		}
-		view, err := record.NewView(decoded.ID, encoded)
+		view, err := encodeView(decoded)
 		if err != nil {
 			return nil, err
 		}
@@ -82,13 +90,20 @@ func (segment *segmentOffers) encodeOffers() (views []record.View, err error) {
 	return views, nil
 }
 
-// verifyOffers reads every listed and every offered piece of the batches of source, and
+func encodeView(segment *record.Segment) (record.View, error) {
+	encoded, err := segment.Encode()
+	if err != nil {
+		return record.View{}, err
+	}
+	return record.NewView(segment.ID, encoded)
+}
+
+// verifyOffers reads every offered piece and every contested one of the batches of source, and
 // passes each non-empty batch to report, concurrently.
 func verifyOffers(ctx context.Context, config verify.Config,
 	source func(ctx context.Context, visit func([]segmentOffers) error) error,
 	report func(context.Context, []segmentOffers, map[heldPiece]defect) error,
 ) error {
-	config.ObservePage = nil // source sees all pages, and the verification only those with offers.
 	var mutex sync.Mutex
 	batchesByFirstSegment := map[ids.SegmentID][]segmentOffers{}
 	// A listed piece that verifies keeps its slot, and the offers of its number are then collected as garbage.
@@ -136,7 +151,11 @@ func encodeBatch(batch []segmentOffers) (page []record.View, err error) {
 		if err != nil {
 			return nil, err
 		}
-		page = append(page, segment.stored)
+		contested, err := encodeSlots(segment.stored, segment.selectContestedSlots())
+		if err != nil {
+			return nil, err
+		}
+		page = append(page, contested)
 		page = append(page, offerViews...)
 	}
 	return page, nil

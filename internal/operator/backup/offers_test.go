@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/node/storagenode/nodetest"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
@@ -25,7 +26,7 @@ type constantCluster struct {
 
 func (cluster constantCluster) GetView() (fleet.View, <-chan struct{}) { return cluster.view, nil }
 func (cluster constantCluster) GetKeyring() *order.Keyring             { return cluster.keys }
-func (constantCluster) GetControlTime() clustertime.Time               { return 0 }
+func (constantCluster) GetControlTime() clustertime.Time               { return nodetest.StartTime }
 
 func TestOnlyAListedPieceWithAnOfferedReplacementIsReadWhole(t *testing.T) {
 	keys := order.NewKeyring(order.RootKey{})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,7 +24,7 @@ const callTimeout = time.Minute
 // Reconciliation is the result of Reconcile.
 type Reconciliation struct {
 	Segments int `json:"segments"`
-	// UnrecoverableSegments have too few pieces that were read or, while audits run, that are retrievable.
+	// UnrecoverableSegments have too few pieces that their nodes hold or, while audits run, that are retrievable.
 	UnrecoverableSegments int `json:"unrecoverable_segments"`
 	// AdoptedPieces were stored by the lost history, and are listed again since this run.
 	AdoptedPieces int `json:"adopted_pieces"`
@@ -72,7 +71,7 @@ func executeCommand(ctx context.Context, coordinators *router.Router, command *r
 // Reconcile makes the metadata agree with the nodes after a restore or an override. It
 // adopts the pieces that were stored in the lost history and, while audits are paused, marks
 // those that are gone. marksUnread also marks those that cannot be read. It is
-// safe to repeat. The router needs role admin.
+// safe to repeat, and resumes from config.Checkpoint. The router needs role admin.
 func Reconcile(ctx context.Context, coordinators *router.Router, config verify.Config, marksUnread bool,
 ) (result Reconciliation, err error) {
 	progress, err := fetchProgress(ctx, coordinators)
@@ -90,28 +89,20 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		config.DelayBudget = &verify.DelayBudget{}
 	}
 	run := newAdopter(coordinators, config, progress)
-	if err := run.adoptAll(ctx); err != nil {
+	parameters := fmt.Sprintf("incarnation %d, allows audits %t, audit.paused %t, gc.paused %t, --mark-unread %t",
+		progress.GetIncarnation().GetNumber(), progress.GetIncarnation().GetAllowsAudits(), isAuditPaused,
+		settings.GCPaused.Get(view.Settings), marksUnread)
+	if earlier := verify.LoadCheckpoint[reconciliationCheckpoint](config.Checkpoint, parameters); earlier != nil {
+		run.resumeFrom(earlier)
+	}
+	if err := run.scanTwice(ctx, isAuditPaused, marksUnread); err != nil {
 		return result, err
 	}
-	if isAuditPaused {
-		result, err = run.markAbsentPieces(ctx, marksUnread)
-	} else {
-		result, err = run.countSegments(ctx)
-	}
-	if err != nil {
-		return result, err
-	}
-	result.AdoptedPieces = int(run.adoptedCount.Load())
-
+	result = run.getResult()
 	listed := &restorepb.RecordListedNodes{
 		Incarnation:           progress.GetIncarnation().GetNumber(),
 		HasMarkedAbsentPieces: progress.Incarnation != nil && isAuditPaused && result.UncheckedPieces == 0,
-	}
-	for _, alias := range progress.UnlistedAliases {
-		// A node of release v0.1.0 cannot list, and may hold the last pieces of a segment. It waits for its upgrade.
-		if run.listErrors[ids.NodeAlias(alias)] == nil && !run.isDeferred[ids.NodeAlias(alias)] {
-			listed.Aliases = append(listed.Aliases, alias)
-		}
+		Aliases:               run.listCompleteAliases(),
 	}
 	result.UnlistedNodes = len(progress.UnlistedAliases) - len(listed.Aliases)
 	for node := range view.Nodes.AllNodes() {
@@ -124,80 +115,119 @@ func Reconcile(ctx context.Context, coordinators *router.Router, config verify.C
 		_, err = CallReconciliation(ctx, coordinators, ids.ControlGroup, restorepb.ReconciliationClient.ExecuteCommand,
 			&restorepb.Command{Operation: &restorepb.Command_RecordListedNodes{RecordListedNodes: listed}})
 	}
+	if err == nil {
+		config.Checkpoint.Remove()
+	}
 	return result, err
+}
+
+// scanTwice adopts all pieces before it marks any.
+func (run *adopter) scanTwice(ctx context.Context, isAuditPaused, marksUnread bool) error {
+	if !run.hasAdopted && len(run.listErrors) > 0 {
+		if err := run.scanBatches(ctx, "step 1 of 2, adopt unlisted pieces", run.adoptOffers); err != nil {
+			return err
+		}
+		run.lastSegment = ids.SegmentID{}
+	}
+	run.hasAdopted = true
+	if !isAuditPaused {
+		return run.scanBatches(ctx, "step 2 of 2, count the segments", run.countSegments)
+	}
+	return run.scanBatches(ctx, "step 2 of 2, mark absent pieces", func(ctx context.Context, batch []record.View) error {
+		return run.markAbsentPieces(ctx, batch, marksUnread)
+	})
+}
+
+// getResult and listCompleteAliases require that no batch is in progress.
+func (run *adopter) getResult() Reconciliation {
+	result := run.result
+	result.AdoptedPieces = int(run.adoptedCount.Load())
+	return result
+}
+
+// listCompleteAliases returns the unlisted nodes that have left nothing for a later run so far.
+func (run *adopter) listCompleteAliases() (aliases []uint32) {
+	for _, alias := range run.progress.UnlistedAliases {
+		// A node of release v0.1.0 cannot list, and may hold the last pieces of a segment. It waits for its upgrade.
+		if run.listErrors[ids.NodeAlias(alias)] == nil && !run.isDeferred[ids.NodeAlias(alias)] {
+			aliases = append(aliases, alias)
+		}
+	}
+	return aliases
 }
 
 // countSegments reads only the metadata.
-func (run *adopter) countSegments(ctx context.Context) (result Reconciliation, err error) {
-	err = verify.NewClusterSource(run.coordinators, verify.Scope{})(ctx, func(page []record.View) error {
-		view, _ := run.config.Cluster.GetView()
-		for _, segment := range page {
-			retrievableCount := 0
-			for number := range ids.PieceNumber(ids.TotalPieces) {
-				slot := segment.GetSlot(number)
-				if !slot.IsEmpty() && !slot.Lost && view.Nodes.GetFacts(slot.Alias).IsRetrievable() {
-					retrievableCount++
-				}
-			}
-			result.Segments++
-			if retrievableCount < ids.RequiredPieces {
-				result.UnrecoverableSegments++
+func (run *adopter) countSegments(_ context.Context, batch []record.View) error {
+	view, _ := run.config.Cluster.GetView()
+	for _, segment := range batch {
+		retrievableCount := 0
+		for number := range ids.PieceNumber(ids.TotalPieces) {
+			slot := segment.GetSlot(number)
+			if !slot.IsEmpty() && !slot.Lost && view.Nodes.GetFacts(slot.Alias).IsRetrievable() {
+				retrievableCount++
 			}
 		}
-		return nil
-	})
-	return result, err
+		run.result.addSegment(retrievableCount)
+	}
+	return nil
 }
 
-// markAbsentPieces reads every listed piece and marks the absent ones lost, without
-// a penalty. A node has rightly collected a piece that was deleted or replaced after
-// the backup, and audits skip lost slots. marksUnread also marks the pieces that could
-// not be read.
-func (run *adopter) markAbsentPieces(ctx context.Context, marksUnread bool) (result Reconciliation, err error) {
-	config := run.config
-	var resultMutex sync.Mutex
-	config.ReportDefects = func(ctx context.Context, _ []record.View, defects []verify.Defects) error {
-		view, _ := config.Cluster.GetView()
-		var segments []*restorepb.SegmentSlots
-		var unreadAliases []uint32
-		markedCount, uncheckedCount := 0, 0
-		for _, defect := range defects {
-			id := defect.Segment.GetID()
-			slots := &restorepb.SegmentSlots{SegmentId: id[:]}
-			for index, number := range slices.Concat(defect.Invalid, defect.Unread) {
-				switch slot, isUnread := defect.Segment.GetSlot(number), index >= len(defect.Invalid); {
-				case slot.Lost || view.Nodes.GetFacts(slot.Alias).IsFinal():
-				case isUnread && !marksUnread:
-					uncheckedCount++
-					run.deferNode(slot.Alias)
-				default:
-					if isUnread {
-						run.deferNode(slot.Alias) // A later run lists the piece again.
-						unreadAliases = append(unreadAliases, uint32(slot.Alias))
-					}
-					slots.PieceNumbers = append(slots.PieceNumbers, uint32(number))
-					slots.Aliases = append(slots.Aliases, uint32(slot.Alias))
-					slots.Generations = append(slots.Generations, uint32(slot.Generation))
-				}
-			}
-			if len(slots.PieceNumbers) > 0 {
-				segments = append(segments, slots)
-				markedCount += len(slots.PieceNumbers)
-			}
-		}
-		resultMutex.Lock()
-		result.MarkedPieces += markedCount
-		result.UncheckedPieces += uncheckedCount
-		resultMutex.Unlock()
-		if err := run.recordUnreadNodes(ctx, unreadAliases); err != nil {
-			return err
-		}
-		return markSlotsLost(ctx, run.coordinators, segments)
+func (result *Reconciliation) addSegment(pieceCount int) {
+	result.Segments++
+	if pieceCount < ids.RequiredPieces {
+		result.UnrecoverableSegments++
 	}
-	report, err := verify.VerifySegments(ctx, config, verify.NewClusterSource(run.coordinators, verify.Scope{}))
-	result.Segments = report.Segments
-	result.UnrecoverableSegments = report.Unrecoverable
-	return result, err
+}
+
+// markAbsentPieces marks the absent pieces of batch lost, without a penalty. A node has rightly collected a piece that was
+// deleted or replaced after the backup, and audits skip lost slots. marksUnread also marks the pieces that could not be read.
+func (run *adopter) markAbsentPieces(ctx context.Context, batch []record.View, marksUnread bool) error {
+	pieceCounts, err := run.findDefects(ctx, batch, func(ctx context.Context, defects []verify.Defects) error {
+		return run.markDefects(ctx, defects, marksUnread)
+	})
+	for _, pieceCount := range pieceCounts {
+		run.result.addSegment(pieceCount)
+	}
+	return err
+}
+
+func (run *adopter) markDefects(ctx context.Context, defects []verify.Defects, marksUnread bool) error {
+	view, _ := run.config.Cluster.GetView()
+	var segments []*restorepb.SegmentSlots
+	var unreadAliases []uint32
+	markedCount, uncheckedCount := 0, 0
+	for _, defect := range defects {
+		id := defect.Segment.GetID()
+		slots := &restorepb.SegmentSlots{SegmentId: id[:]}
+		for index, number := range slices.Concat(defect.Invalid, defect.Unread) {
+			switch slot, isUnread := defect.Segment.GetSlot(number), index >= len(defect.Invalid); {
+			case slot.Lost || view.Nodes.GetFacts(slot.Alias).IsFinal():
+			case isUnread && !marksUnread:
+				uncheckedCount++
+				run.deferNode(slot.Alias)
+			default:
+				if isUnread {
+					run.deferNode(slot.Alias) // A later run lists the piece again.
+					unreadAliases = append(unreadAliases, uint32(slot.Alias))
+				}
+				slots.PieceNumbers = append(slots.PieceNumbers, uint32(number))
+				slots.Aliases = append(slots.Aliases, uint32(slot.Alias))
+				slots.Generations = append(slots.Generations, uint32(slot.Generation))
+			}
+		}
+		if len(slots.PieceNumbers) > 0 {
+			segments = append(segments, slots)
+			markedCount += len(slots.PieceNumbers)
+		}
+	}
+	run.mutex.Lock()
+	run.result.MarkedPieces += markedCount
+	run.result.UncheckedPieces += uncheckedCount
+	run.mutex.Unlock()
+	if err := run.recordUnreadNodes(ctx, unreadAliases); err != nil {
+		return err
+	}
+	return markSlotsLost(ctx, run.coordinators, segments)
 }
 
 // recordUnreadNodes makes aliases unlisted, also if an earlier run has listed them. It precedes the marks,
@@ -225,10 +255,8 @@ func (run *adopter) recordUnreadNodes(ctx context.Context, aliases []uint32) err
 	return nil
 }
 
-// markSlotsLost requires that segments are in one shard, as those of one page are.
 func markSlotsLost(ctx context.Context, coordinators *router.Router, segments []*restorepb.SegmentSlots) error {
-	for batch := range slices.Chunk(segments, metadata.MaxBatchSegments) {
-		shard := ids.SegmentID(batch[0].SegmentId).Shard()
+	for shard, batch := range splitByShard(segments, metadata.MaxBatchSegments) {
 		_, err := CallReconciliation(ctx, coordinators, shard.Group(), restorepb.ReconciliationClient.MarkSlotsLost,
 			&restorepb.MarkSlotsLostRequest{Shard: uint32(shard), Segments: batch})
 		if err != nil {

@@ -43,8 +43,9 @@ type nodeState struct {
 	retryAfter time.Time
 	// skipUntil is set while the last batch had no answer.
 	skipUntil time.Time
-	// lastError is the last failure that left a piece unread.
-	lastError      error
+
+	// lastError is the last failure that left a piece unread. verifier.mutex guards it and wasUnreachable.
+	lastError      string
 	wasUnreachable bool
 }
 
@@ -103,14 +104,22 @@ func (run *verifier) readNode(ctx context.Context, alias ids.NodeAlias, reads []
 			state.retryAfter = time.Now().Add(skipFactor * run.config.RetryDelay)
 		}
 		state.skipUntil = time.Time{}
-		state.lastError = cmp.Or(err, state.lastError)
 		if err != nil && !errors.Is(err, errRefused) {
 			state.skipUntil = time.Now().Add(skipFactor * run.config.RetryDelay)
-			state.wasUnreachable = true
+		}
+		if err != nil {
+			run.recordFailure(state, err)
 		}
 		reads = reads[count:]
 	}
 	return nil
+}
+
+func (run *verifier) recordFailure(state *nodeState, err error) {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	state.lastError = err.Error()
+	state.wasUnreachable = state.wasUnreachable || !errors.Is(err, errRefused)
 }
 
 // readWithRetries repeats the unread part of reads, and returns the last failure. It

@@ -23,6 +23,8 @@ type Scope struct {
 	Bucket ids.BucketID
 	// SampleFraction is the probability that a segment is selected; 0 means 1.
 	SampleFraction float64
+	// After omits the segments up to this one. IDs ascend with the shard.
+	After ids.SegmentID
 }
 
 // CallInspection calls a method of the Inspection service at the leader of group.
@@ -73,7 +75,7 @@ func NewClusterSource(coordinators *router.Router, scope Scope) PageSource {
 		if err != nil {
 			return err
 		}
-		for shard := range ids.ShardID(shardCount) {
+		for shard := scope.After.Shard(); int(shard) < shardCount; shard++ {
 			if err := ScanShard(ctx, coordinators, shard, scope, visit); err != nil {
 				return fmt.Errorf("scan shard %d: %w", shard, err)
 			}
@@ -82,11 +84,40 @@ func NewClusterSource(coordinators *router.Router, scope Scope) PageSource {
 	}
 }
 
-// ScanShard calls visit with each page of the records of shard that are in scope.
+// MergePages concatenates the pages of source until they have segmentCount segments, or byteCount bytes in
+// ids.TotalPieces pieces of each. No page of the result is empty.
+func MergePages(source PageSource, segmentCount int, byteCount int64) PageSource {
+	return func(ctx context.Context, visit func([]record.View) error) error {
+		var merged []record.View
+		var mergedBytes int64
+		err := source(ctx, func(page []record.View) error {
+			merged = append(merged, page...)
+			for _, segment := range page {
+				mergedBytes += int64(segment.GetPieceSize()) * ids.TotalPieces
+			}
+			if len(merged) < segmentCount && mergedBytes < byteCount {
+				return nil
+			}
+			complete := merged
+			merged = nil
+			mergedBytes = 0
+			return visit(complete)
+		})
+		if err != nil || len(merged) == 0 {
+			return err
+		}
+		return visit(merged)
+	}
+}
+
+// ScanShard calls visit with each page of the records of shard that are in scope. shard must not precede that of scope.After.
 func ScanShard(
 	ctx context.Context, coordinators *router.Router, shard ids.ShardID, scope Scope, visit func([]record.View) error,
 ) error {
 	var cursor []byte
+	if shard == scope.After.Shard() {
+		cursor = append(scope.After[:], 0) // The lowest key above it.
+	}
 	for {
 		response, err := CallInspection(
 			ctx,

@@ -70,6 +70,8 @@ type NodeReport struct {
 	Unexpected DefectCounts `json:"unexpected"`
 	// LastError says why pieces are unread.
 	LastError string `json:"last_error,omitempty"`
+	// WasUnreachable is set if the node counts in Report.UnreachableNodes.
+	WasUnreachable bool `json:"unreachable,omitempty"`
 }
 
 // CountInvalid returns the number of missing or corrupt pieces.
@@ -135,14 +137,18 @@ func (run *verifier) addDefect(node *fleet.Node, outcome pieceOutcome, isUnexpec
 	if node == nil {
 		return
 	}
-	nodeReport := run.nodeReports[node.Alias]
+	nodeReport := run.nodeReports[node.ID]
 	if nodeReport == nil {
 		nodeReport = &NodeReport{ID: node.ID}
-		run.nodeReports[node.Alias] = nodeReport
+		run.nodeReports[node.ID] = nodeReport
 	}
 	nodeReport.Address = node.Address
 	nodeReport.State = node.Facts.Summarize()
 	nodeReport.Offline = node.Facts.MatchesState(fleet.StateOffline)
+	if state := run.nodes[node.Alias]; state != nil && state.lastError != "" {
+		nodeReport.LastError = state.lastError
+		nodeReport.WasUnreachable = nodeReport.WasUnreachable || state.wasUnreachable
+	}
 	nodeReport.addOutcome(outcome)
 	if isUnexpected {
 		run.report.Unexpected.addOutcome(outcome)
@@ -150,15 +156,24 @@ func (run *verifier) addDefect(node *fleet.Node, outcome pieceOutcome, isUnexpec
 	}
 }
 
-// completeReport is called after the last page.
+// resumeReport continues earlier, a result of completeReport. It precedes the first page.
+func (run *verifier) resumeReport(earlier Report) {
+	for _, nodeReport := range earlier.Nodes {
+		run.nodeReports[nodeReport.ID] = &nodeReport
+	}
+	run.report = earlier
+	run.report.Nodes = []NodeReport{}
+	run.report.UnreachableNodes = 0
+}
+
+// completeReport returns the report of the pages so far.
 func (run *verifier) completeReport() Report {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
 	report := run.report
-	for alias, nodeReport := range run.nodeReports {
-		if state := run.nodes[alias]; state != nil && state.lastError != nil {
-			nodeReport.LastError = state.lastError.Error()
-			if state.wasUnreachable {
-				report.UnreachableNodes++
-			}
+	for _, nodeReport := range run.nodeReports {
+		if nodeReport.WasUnreachable {
+			report.UnreachableNodes++
 		}
 		report.Nodes = append(report.Nodes, *nodeReport)
 	}

@@ -67,6 +67,10 @@ type Config struct {
 	HasFailed func(ids.NodeAlias) bool
 	// DelayBudget, if set, leaves the pieces of a much slower node unread.
 	DelayBudget *DelayBudget
+	// Checkpoint, if set, makes VerifyCluster and a reconciliation resumable.
+	Checkpoint *CheckpointFile
+	// BatchSegmentCount, if not 0, replaces the default number of segments that a reconciliation processes at once.
+	BatchSegmentCount int
 	// ObservePage, if set, is called concurrently with each page that step has processed.
 	ObservePage func(step string, page []record.View)
 	// ReportDefects, if set, is called concurrently, once per page, with the segments
@@ -112,7 +116,7 @@ type verifier struct {
 	// mutex guards the following fields.
 	mutex       sync.Mutex
 	nodes       map[ids.NodeAlias]*nodeState
-	nodeReports map[ids.NodeAlias]*NodeReport
+	nodeReports map[ids.NodeID]*NodeReport
 	report      Report
 }
 
@@ -120,6 +124,10 @@ type verifier struct {
 // their number. A segment that is repaired meanwhile may be reported with its
 // earlier pieces.
 func VerifySegments(ctx context.Context, config Config, source PageSource) (Report, error) {
+	return newVerifier(config).verifyPages(ctx, source, func([]record.View) {})
+}
+
+func newVerifier(config Config) *verifier {
 	config.NodeTimeout = cmp.Or(config.NodeTimeout, DefaultNodeTimeout)
 	config.RetryDelay = cmp.Or(config.RetryDelay, defaultRetryDelay)
 	scheduler := transfer.NewScheduler(transfer.SchedulerConfig{
@@ -128,23 +136,45 @@ func VerifySegments(ctx context.Context, config Config, source PageSource) (Repo
 		GetControlTime: config.Cluster.GetControlTime,
 		IsUnreported:   true,
 	})
-	run := &verifier{
+	return &verifier{
 		scheduler:   scheduler,
 		config:      config,
 		memory:      semaphore.NewWeighted(memoryLimit),
 		nodePermits: semaphore.NewWeighted(int64(config.GetMaxConcurrentNodes())),
 		nodes:       map[ids.NodeAlias]*nodeState{},
-		nodeReports: map[ids.NodeAlias]*NodeReport{},
+		nodeReports: map[ids.NodeID]*NodeReport{},
 		report: Report{
 			MinVerifiedPieces:     ids.TotalPieces,
 			UnrecoverableSegments: []ids.SegmentID{},
 			Nodes:                 []NodeReport{},
 		},
 	}
+}
+
+// verifyPages adds the pages to the report in the order of source, and calls observeReport after each.
+func (run *verifier) verifyPages(ctx context.Context, source PageSource, observeReport func(page []record.View)) (Report, error) {
 	pages, pagesContext := errgroup.WithContext(ctx)
 	pages.SetLimit(concurrentPages)
+	lastReported := make(chan struct{})
+	close(lastReported)
 	sourceError := source(pagesContext, func(page []record.View) error {
-		pages.Go(func() error { return run.verifyPage(pagesContext, page) })
+		previousReported, reported := lastReported, make(chan struct{})
+		lastReported = reported
+		pages.Go(func() error {
+			outcomes, err := run.verifyPage(pagesContext, page)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-previousReported:
+			case <-pagesContext.Done():
+				return pagesContext.Err()
+			}
+			run.addPage(page, outcomes)
+			observeReport(page)
+			close(reported)
+			return nil
+		})
 		return pagesContext.Err()
 	})
 	if err := pages.Wait(); err != nil {
@@ -156,7 +186,7 @@ func VerifySegments(ctx context.Context, config Config, source PageSource) (Repo
 	return run.completeReport(), nil
 }
 
-func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
+func (run *verifier) verifyPage(ctx context.Context, page []record.View) ([][ids.TotalPieces]pieceOutcome, error) {
 	outcomes := make([][ids.TotalPieces]pieceOutcome, len(page))
 	readsByNode := map[ids.NodeAlias][]pieceRead{}
 	for index := range page {
@@ -175,13 +205,17 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 		nodes.Go(func() error { return run.readNode(nodesContext, alias, reads) })
 	}
 	if err := nodes.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	if reportDefects := run.config.ReportDefects; reportDefects != nil {
 		if err := reportDefects(ctx, page, listDefects(page, outcomes)); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return outcomes, nil
+}
+
+func (run *verifier) addPage(page []record.View, outcomes [][ids.TotalPieces]pieceOutcome) {
 	if observePage := run.config.ObservePage; observePage != nil {
 		observePage("read the listed pieces", page)
 	}
@@ -192,7 +226,6 @@ func (run *verifier) verifyPage(ctx context.Context, page []record.View) error {
 	for index := range page {
 		run.addSegment(page[index], &outcomes[index], assessor)
 	}
-	return nil
 }
 
 func listDefects(page []record.View, outcomes [][ids.TotalPieces]pieceOutcome) (list []Defects) {

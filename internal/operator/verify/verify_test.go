@@ -151,7 +151,7 @@ func TestReportCountsOnlyVerifiedPieces(t *testing.T) {
 	for number, expected := range map[ids.PieceNumber]verify.NodeReport{
 		missingPiece: {State: fleet.StateOnline, DefectCounts: missing, Unexpected: missing},
 		corruptPiece: {State: fleet.StateOnline, DefectCounts: corrupt, Unexpected: corrupt},
-		frozenPiece:  {State: fleet.StateOffline, Offline: true, DefectCounts: verify.DefectCounts{UnreadPieces: segmentCount}, LastError: nodeReports[2].LastError},
+		frozenPiece:  {State: fleet.StateOffline, Offline: true, DefectCounts: verify.DefectCounts{UnreadPieces: segmentCount}, LastError: nodeReports[2].LastError, WasUnreachable: true},
 	} {
 		expected.ID, expected.Address = getHolder(config, number).ID, getHolder(config, number).Address
 		if len(nodeReports) != faultyPieceCount || !slices.Contains(nodeReports, expected) {

@@ -16,12 +16,14 @@ func newReconcileCommand() *cobra.Command {
 		Short: "After a restore or an override, make the metadata agree with the pieces on the nodes",
 		Long: "After a restore or an override, make the metadata agree with the pieces on the nodes.\n\n" +
 			"It adopts the pieces that were rebuilt or moved since. While audits are paused, it also marks the pieces\n" +
-			"that are gone as lost, without a penalty. It is safe to repeat, and fails while some piece could not be read.",
+			"that are gone as lost, without a penalty. It is safe to repeat, and fails while some piece could not be read.\n" +
+			"An interrupted run resumes if it is repeated within a day.",
 		Args: cobra.NoArgs,
 	}
 	marksUnread := command.Flags().Bool("mark-unread", false, "also mark the pieces of nodes that do not answer")
 	voidsChallenges := command.Flags().Bool("void-challenges", false,
 		"drop the unanswered audits, because a lost command has lowered gc.trash_retention")
+	restarts := addRestartFlag(command)
 	return bindAction(
 		command,
 		func(ctx context.Context, cluster cluster, _ []string) (result backup.Reconciliation, err error) {
@@ -35,6 +37,7 @@ func newReconcileCommand() *cobra.Command {
 			}
 			config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
 			defer stop()
+			config.Checkpoint = newCheckpointFile("reconcile", *restarts)
 			result, err = backup.Reconcile(ctx, cluster.coordinators, config, *marksUnread)
 			if err == nil && result.UncheckedPieces > 0 {
 				err = fmt.Errorf("%d pieces were adopted and %d marked lost, but %d could not be read, "+

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/processlimit"
+	"github.com/nimbara/nimbara/internal/model/config"
 	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 )
@@ -27,6 +29,7 @@ type verifyOptions struct {
 	bucketName     string
 	sampleFraction float64
 	nodeTimeout    time.Duration
+	restarts       *bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -35,7 +38,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Read every listed piece from its node and check it against the segment root",
 		Long: "Read every listed piece from its node and check it against the segment root.\n\n" +
-			"It penalises no node and changes no record. The exit status is 0 whenever the report is complete.",
+			"It penalises no node and changes no record. The exit status is 0 whenever the report is complete.\n" +
+			"An interrupted run resumes if it is repeated within a day.",
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			if isInRange := options.sampleFraction > 0 && options.sampleFraction <= 1; !isInRange {
@@ -52,6 +56,7 @@ func newVerifyCommand() *cobra.Command {
 	command.Flags().DurationVar(
 		&options.nodeTimeout, "node-timeout", verify.DefaultNodeTimeout, "how long a node may be silent",
 	)
+	options.restarts = addRestartFlag(command)
 	return bindAction(command, options.verifyCluster, formatVerification)
 }
 
@@ -66,7 +71,23 @@ func (options *verifyOptions) verifyCluster(
 	}
 	config, stop := cluster.startVerifier(ctx, options.nodeTimeout)
 	defer stop()
-	return verify.VerifySegments(ctx, config, verify.NewClusterSource(cluster.coordinators, scope))
+	name := fmt.Sprintf("verify-bucket-%d-sample-%v", scope.Bucket, scope.SampleFraction)
+	config.Checkpoint = newCheckpointFile(name, *options.restarts)
+	return verify.VerifyCluster(ctx, config, cluster.coordinators, scope)
+}
+
+func addRestartFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("restart", false, "start at the first segment, even if an interrupted run could be resumed")
+}
+
+// newCheckpointFile returns a file in the admin's bundle, which belongs to one cluster.
+func newCheckpointFile(name string, restarts bool) *verify.CheckpointFile {
+	path := filepath.Join(filepath.Dir(os.Getenv(config.ClientVariable)), name+".checkpoint")
+	file := &verify.CheckpointFile{Path: path, MinInterval: progressInterval, Log: os.Stderr}
+	if restarts {
+		file.Remove()
+	}
+	return file
 }
 
 // startVerifier returns the dependencies of a verification, which are valid until stop.
@@ -74,12 +95,15 @@ func (cluster cluster) startVerifier(
 	ctx context.Context, nodeTimeout time.Duration,
 ) (config verify.Config, stop func()) {
 	descriptorLimit := processlimit.GetDescriptorLimit()
-	pool := piecerpc.NewPool(piecerpc.PoolConfig{MaxConnections: max(min(descriptorLimit*3/4, descriptorLimit-reservedDescriptorCount), minConnectionCount)})
+	progress := &scanProgress{shardCount: cluster.shardCount, segmentCounts: map[string]int{}}
+	pool := piecerpc.NewPool(piecerpc.PoolConfig{
+		MaxConnections: max(min(descriptorLimit*3/4, descriptorLimit-reservedDescriptorCount), minConnectionCount),
+		ReceivedSize:   &progress.receivedSize,
+	})
 	// A long run must learn of the nodes that join or move meanwhile.
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher errgroup.Group
 	watcher.Go(func() error { return cluster.fleet.Run(ctx) })
-	progress := &scanProgress{segmentCounts: map[string]int{}}
 	watcher.Go(func() error {
 		poll.RunAtEachTick(ctx, progressInterval, func() { progress.writeLine(os.Stderr) })
 		return nil

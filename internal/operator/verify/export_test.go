@@ -1,0 +1,4 @@
+package verify
+
+// VerifyFromCheckpoint exports verifyFromCheckpoint.
+var VerifyFromCheckpoint = verifyFromCheckpoint
