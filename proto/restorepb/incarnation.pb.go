@@ -563,14 +563,17 @@ type FleetBaseline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All nodes without a final fact.
 	Nodes *LeaseFleet `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	// The record of the fleet lease, which may lack the last changes of nodes.
+	// The record of the fleet lease, which may lack the last changes of nodes. No node that its successor can have is
+	// departed both here and in nodes.
 	Lease *LeaseFleet `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The number of joins, departures and reinstatements.
 	ChangeCount uint32 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// node.offline_timeout in nanoseconds.
 	OfflineTimeout int64 `protobuf:"varint,4,opt,name=offline_timeout,json=offlineTimeout,proto3" json:"offline_timeout,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The fleets of the locked clusters that were recounted before a further restore or override. Those may have been unlocked since.
+	RecountedFleets []*FleetBaseline `protobuf:"bytes,5,rep,name=recounted_fleets,json=recountedFleets,proto3" json:"recounted_fleets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FleetBaseline) Reset() {
@@ -631,6 +634,58 @@ func (x *FleetBaseline) GetOfflineTimeout() int64 {
 	return 0
 }
 
+func (x *FleetBaseline) GetRecountedFleets() []*FleetBaseline {
+	if x != nil {
+		return x.RecountedFleets
+	}
+	return nil
+}
+
+// ReinstatedNodes may be in the successor of a LeaseFleet that has them as departed. It exists from feature version 5 on.
+type ReinstatedNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []uint32               `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReinstatedNodes) Reset() {
+	*x = ReinstatedNodes{}
+	mi := &file_restorepb_incarnation_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReinstatedNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReinstatedNodes) ProtoMessage() {}
+
+func (x *ReinstatedNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_restorepb_incarnation_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReinstatedNodes.ProtoReflect.Descriptor instead.
+func (*ReinstatedNodes) Descriptor() ([]byte, []int) {
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReinstatedNodes) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 // Growth supersedes the disk images of a cluster's only coordinator, which would elect themselves.
 type Growth struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -643,7 +698,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_restorepb_incarnation_proto_msgTypes[6]
+	mi := &file_restorepb_incarnation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +710,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_restorepb_incarnation_proto_msgTypes[6]
+	mi := &file_restorepb_incarnation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +723,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{6}
+	return file_restorepb_incarnation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Growth) GetHasOneCoordinator() bool {
@@ -731,12 +786,15 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"last_alias\x18\x01 \x01(\rR\tlastAlias\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x02 \x01(\rR\tnodeCount\x12'\n" +
-	"\x0fdeparted_bitmap\x18\x03 \x01(\fR\x0edepartedBitmap\"\xc7\x01\n" +
+	"\x0fdeparted_bitmap\x18\x03 \x01(\fR\x0edepartedBitmap\"\x95\x02\n" +
 	"\rFleetBaseline\x124\n" +
 	"\x05nodes\x18\x01 \x01(\v2\x1e.nimbara.restore.v1.LeaseFleetR\x05nodes\x124\n" +
 	"\x05lease\x18\x02 \x01(\v2\x1e.nimbara.restore.v1.LeaseFleetR\x05lease\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\rR\vchangeCount\x12'\n" +
-	"\x0foffline_timeout\x18\x04 \x01(\x03R\x0eofflineTimeout\"Z\n" +
+	"\x0foffline_timeout\x18\x04 \x01(\x03R\x0eofflineTimeout\x12L\n" +
+	"\x10recounted_fleets\x18\x05 \x03(\v2!.nimbara.restore.v1.FleetBaselineR\x0frecountedFleets\"+\n" +
+	"\x0fReinstatedNodes\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"Z\n" +
 	"\x06Growth\x12.\n" +
 	"\x13has_one_coordinator\x18\x01 \x01(\bR\x11hasOneCoordinator\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnationB,Z*github.com/nimbara/nimbara/proto/restorepbb\x06proto3"
@@ -753,7 +811,7 @@ func file_restorepb_incarnation_proto_rawDescGZIP() []byte {
 	return file_restorepb_incarnation_proto_rawDescData
 }
 
-var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_restorepb_incarnation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_restorepb_incarnation_proto_goTypes = []any{
 	(*Incarnation)(nil),       // 0: nimbara.restore.v1.Incarnation
 	(*Command)(nil),           // 1: nimbara.restore.v1.Command
@@ -761,7 +819,8 @@ var file_restorepb_incarnation_proto_goTypes = []any{
 	(*RecordUnreadNodes)(nil), // 3: nimbara.restore.v1.RecordUnreadNodes
 	(*LeaseFleet)(nil),        // 4: nimbara.restore.v1.LeaseFleet
 	(*FleetBaseline)(nil),     // 5: nimbara.restore.v1.FleetBaseline
-	(*Growth)(nil),            // 6: nimbara.restore.v1.Growth
+	(*ReinstatedNodes)(nil),   // 6: nimbara.restore.v1.ReinstatedNodes
+	(*Growth)(nil),            // 7: nimbara.restore.v1.Growth
 }
 var file_restorepb_incarnation_proto_depIdxs = []int32{
 	0, // 0: nimbara.restore.v1.Command.start_incarnation:type_name -> nimbara.restore.v1.Incarnation
@@ -770,11 +829,12 @@ var file_restorepb_incarnation_proto_depIdxs = []int32{
 	4, // 3: nimbara.restore.v1.Command.set_lease_fleet:type_name -> nimbara.restore.v1.LeaseFleet
 	4, // 4: nimbara.restore.v1.FleetBaseline.nodes:type_name -> nimbara.restore.v1.LeaseFleet
 	4, // 5: nimbara.restore.v1.FleetBaseline.lease:type_name -> nimbara.restore.v1.LeaseFleet
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: nimbara.restore.v1.FleetBaseline.recounted_fleets:type_name -> nimbara.restore.v1.FleetBaseline
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_incarnation_proto_init() }
@@ -799,7 +859,7 @@ func file_restorepb_incarnation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restorepb_incarnation_proto_rawDesc), len(file_restorepb_incarnation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

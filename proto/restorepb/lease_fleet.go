@@ -23,3 +23,8 @@ func (x *LeaseFleet) ToLeaseFleet() fleet.LeaseFleet {
 func NewLeaseFleetCommand(leaseFleet fleet.LeaseFleet) *Command {
 	return &Command{Operation: &Command_SetLeaseFleet{SetLeaseFleet: NewLeaseFleet(leaseFleet)}}
 }
+
+// ListFleets returns x and its RecountedFleets, one for each lost history. x may be nil.
+func (x *FleetBaseline) ListFleets() []*FleetBaseline {
+	return append([]*FleetBaseline{x}, x.GetRecountedFleets()...)
+}

@@ -499,8 +499,10 @@ type FindLostUploadsRequest struct {
 	Aborts bool `protobuf:"varint,3,opt,name=aborts,proto3" json:"aborts,omitempty"`
 	// Nodes that have just answered the caller, although they are offline.
 	AnsweringAliases []uint32 `protobuf:"varint,4,rep,packed,name=answering_aliases,json=answeringAliases,proto3" json:"answering_aliases,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The results of reading FindLostUploadsResponse.unproven_segments.
+	InvalidPieces []*shardpb.InvalidPieces `protobuf:"bytes,5,rep,name=invalid_pieces,json=invalidPieces,proto3" json:"invalid_pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindLostUploadsRequest) Reset() {
@@ -561,13 +563,22 @@ func (x *FindLostUploadsRequest) GetAnsweringAliases() []uint32 {
 	return nil
 }
 
+func (x *FindLostUploadsRequest) GetInvalidPieces() []*shardpb.InvalidPieces {
+	if x != nil {
+		return x.InvalidPieces
+	}
+	return nil
+}
+
 type FindLostUploadsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TotalCount    uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
-	Uploads       []*LostUpload          `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	AbortedCount  uint64                 `protobuf:"varint,3,opt,name=aborted_count,json=abortedCount,proto3" json:"aborted_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TotalCount   uint64                 `protobuf:"varint,1,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	Uploads      []*LostUpload          `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	AbortedCount uint64                 `protobuf:"varint,3,opt,name=aborted_count,json=abortedCount,proto3" json:"aborted_count,omitempty"`
+	// With aborts, a segment of each upload that is permanently lost if reads confirm its lost slots. Their number is limited.
+	UnprovenSegments []*shardpb.SegmentRecord `protobuf:"bytes,4,rep,name=unproven_segments,json=unprovenSegments,proto3" json:"unproven_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FindLostUploadsResponse) Reset() {
@@ -619,6 +630,13 @@ func (x *FindLostUploadsResponse) GetAbortedCount() uint64 {
 		return x.AbortedCount
 	}
 	return 0
+}
+
+func (x *FindLostUploadsResponse) GetUnprovenSegments() []*shardpb.SegmentRecord {
+	if x != nil {
+		return x.UnprovenSegments
+	}
+	return nil
 }
 
 type LostUpload struct {
@@ -704,7 +722,7 @@ var File_restorepb_restore_proto protoreflect.FileDescriptor
 
 const file_restorepb_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\x1a\x16shardpb/commands.proto\"\x18\n" +
+	"\x17restorepb/restore.proto\x12\x12nimbara.restore.v1\x1a\x1brestorepb/incarnation.proto\x1a\x16shardpb/commands.proto\x1a\x16shardpb/services.proto\"\x18\n" +
 	"\x16ExecuteCommandResponse\">\n" +
 	"\x19RecordRestorePointRequest\x12!\n" +
 	"\fcontrol_time\x18\x01 \x01(\x03R\vcontrolTime\"\x14\n" +
@@ -731,17 +749,19 @@ const file_restorepb_restore_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x1d.nimbara.shard.v1.AdoptPiecesR\acommand\"c\n" +
 	"\x13AdoptPiecesResponse\x12#\n" +
 	"\radopted_count\x18\x01 \x01(\rR\fadoptedCount\x12'\n" +
-	"\x0frefused_holders\x18\x02 \x03(\rR\x0erefusedHolders\"\x89\x01\n" +
+	"\x0frefused_holders\x18\x02 \x03(\rR\x0erefusedHolders\"\xd1\x01\n" +
 	"\x16FindLostUploadsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06aborts\x18\x03 \x01(\bR\x06aborts\x12+\n" +
-	"\x11answering_aliases\x18\x04 \x03(\rR\x10answeringAliases\"\x99\x01\n" +
+	"\x11answering_aliases\x18\x04 \x03(\rR\x10answeringAliases\x12F\n" +
+	"\x0einvalid_pieces\x18\x05 \x03(\v2\x1f.nimbara.shard.v1.InvalidPiecesR\rinvalidPieces\"\xe7\x01\n" +
 	"\x17FindLostUploadsResponse\x12\x1f\n" +
 	"\vtotal_count\x18\x01 \x01(\x04R\n" +
 	"totalCount\x128\n" +
 	"\auploads\x18\x02 \x03(\v2\x1e.nimbara.restore.v1.LostUploadR\auploads\x12#\n" +
-	"\raborted_count\x18\x03 \x01(\x04R\fabortedCount\"\x9e\x01\n" +
+	"\raborted_count\x18\x03 \x01(\x04R\fabortedCount\x12L\n" +
+	"\x11unproven_segments\x18\x04 \x03(\v2\x1f.nimbara.shard.v1.SegmentRecordR\x10unprovenSegments\"\x9e\x01\n" +
 	"\n" +
 	"LostUpload\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -785,30 +805,34 @@ var file_restorepb_restore_proto_goTypes = []any{
 	(*LostUpload)(nil),                // 11: nimbara.restore.v1.LostUpload
 	(*Incarnation)(nil),               // 12: nimbara.restore.v1.Incarnation
 	(*shardpb.AdoptPieces)(nil),       // 13: nimbara.shard.v1.AdoptPieces
-	(*Command)(nil),                   // 14: nimbara.restore.v1.Command
+	(*shardpb.InvalidPieces)(nil),     // 14: nimbara.shard.v1.InvalidPieces
+	(*shardpb.SegmentRecord)(nil),     // 15: nimbara.shard.v1.SegmentRecord
+	(*Command)(nil),                   // 16: nimbara.restore.v1.Command
 }
 var file_restorepb_restore_proto_depIdxs = []int32{
 	12, // 0: nimbara.restore.v1.Progress.incarnation:type_name -> nimbara.restore.v1.Incarnation
 	5,  // 1: nimbara.restore.v1.MarkSlotsLostRequest.segments:type_name -> nimbara.restore.v1.SegmentSlots
 	13, // 2: nimbara.restore.v1.AdoptPiecesRequest.command:type_name -> nimbara.shard.v1.AdoptPieces
-	11, // 3: nimbara.restore.v1.FindLostUploadsResponse.uploads:type_name -> nimbara.restore.v1.LostUpload
-	14, // 4: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
-	2,  // 5: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
-	1,  // 6: nimbara.restore.v1.Reconciliation.RecordRestorePoint:input_type -> nimbara.restore.v1.RecordRestorePointRequest
-	7,  // 7: nimbara.restore.v1.Reconciliation.AdoptPieces:input_type -> nimbara.restore.v1.AdoptPiecesRequest
-	9,  // 8: nimbara.restore.v1.Reconciliation.FindLostUploads:input_type -> nimbara.restore.v1.FindLostUploadsRequest
-	4,  // 9: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
-	0,  // 10: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
-	3,  // 11: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
-	0,  // 12: nimbara.restore.v1.Reconciliation.RecordRestorePoint:output_type -> nimbara.restore.v1.ExecuteCommandResponse
-	8,  // 13: nimbara.restore.v1.Reconciliation.AdoptPieces:output_type -> nimbara.restore.v1.AdoptPiecesResponse
-	10, // 14: nimbara.restore.v1.Reconciliation.FindLostUploads:output_type -> nimbara.restore.v1.FindLostUploadsResponse
-	6,  // 15: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 3: nimbara.restore.v1.FindLostUploadsRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
+	11, // 4: nimbara.restore.v1.FindLostUploadsResponse.uploads:type_name -> nimbara.restore.v1.LostUpload
+	15, // 5: nimbara.restore.v1.FindLostUploadsResponse.unproven_segments:type_name -> nimbara.shard.v1.SegmentRecord
+	16, // 6: nimbara.restore.v1.Reconciliation.ExecuteCommand:input_type -> nimbara.restore.v1.Command
+	2,  // 7: nimbara.restore.v1.Reconciliation.GetProgress:input_type -> nimbara.restore.v1.GetProgressRequest
+	1,  // 8: nimbara.restore.v1.Reconciliation.RecordRestorePoint:input_type -> nimbara.restore.v1.RecordRestorePointRequest
+	7,  // 9: nimbara.restore.v1.Reconciliation.AdoptPieces:input_type -> nimbara.restore.v1.AdoptPiecesRequest
+	9,  // 10: nimbara.restore.v1.Reconciliation.FindLostUploads:input_type -> nimbara.restore.v1.FindLostUploadsRequest
+	4,  // 11: nimbara.restore.v1.Reconciliation.MarkSlotsLost:input_type -> nimbara.restore.v1.MarkSlotsLostRequest
+	0,  // 12: nimbara.restore.v1.Reconciliation.ExecuteCommand:output_type -> nimbara.restore.v1.ExecuteCommandResponse
+	3,  // 13: nimbara.restore.v1.Reconciliation.GetProgress:output_type -> nimbara.restore.v1.Progress
+	0,  // 14: nimbara.restore.v1.Reconciliation.RecordRestorePoint:output_type -> nimbara.restore.v1.ExecuteCommandResponse
+	8,  // 15: nimbara.restore.v1.Reconciliation.AdoptPieces:output_type -> nimbara.restore.v1.AdoptPiecesResponse
+	10, // 16: nimbara.restore.v1.Reconciliation.FindLostUploads:output_type -> nimbara.restore.v1.FindLostUploadsResponse
+	6,  // 17: nimbara.restore.v1.Reconciliation.MarkSlotsLost:output_type -> nimbara.restore.v1.MarkSlotsLostResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_restorepb_restore_proto_init() }

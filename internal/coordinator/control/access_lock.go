@@ -34,6 +34,7 @@ func (module *securityModule) loadAccessLock(store kv.Reader) error {
 // lockAccess also replaces the order key without a grace. The lost entries may have rotated it,
 // and nodes then refuse the orders of the coordinators that still have those entries.
 func (change *Change) lockAccess(lock *securitypb.AccessLock) {
+	change.state.incarnation.recordRecountedFleet(change)
 	lock = proto.CloneOf(lock)
 	lock.LockedAt = int64(change.Time)
 	change.Store.Set(accessLockKey, encodeRecord(lock))

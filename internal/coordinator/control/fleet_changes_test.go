@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,10 @@ func (f *fixture) reinstateFirstNode() {
 func (f *fixture) proposeCommand(tag Tag, command proto.Message) {
 	_, err := Propose(f.t.Context(), f.group, tag, command)
 	testcheck.RequireNoError(f.t, err)
+}
+
+func (f *fixture) lockAccess() {
+	f.proposeCommand(TagSecurity, &securitypb.Command{Operation: &securitypb.Command_LockAccess{LockAccess: &securitypb.AccessLock{}}})
 }
 
 func (f *fixture) recountFleet() {
@@ -60,9 +65,7 @@ func TestReinstatedNodeCountsOnlyInALeaseRecordThatIncludesIt(t *testing.T) {
 
 func TestNoCommandUnderTheAccessLockChangesTheFleetBaseline(t *testing.T) {
 	control := newFixture(t, 3)
-	lockAccess := func() {
-		control.proposeCommand(TagSecurity, &securitypb.Command{Operation: &securitypb.Command_LockAccess{LockAccess: &securitypb.AccessLock{}}})
-	}
+	lockAccess := control.lockAccess
 	lockAccess()
 	expected := control.state.GetFleetBaseline()
 	disqualifyNode := func() { control.replaceFacts(fleet.Disqualified) }
@@ -72,7 +75,9 @@ func TestNoCommandUnderTheAccessLockChangesTheFleetBaseline(t *testing.T) {
 	} {
 		executeCommand()
 		control.reloadState()
-		if actual := control.state.GetFleetBaseline(); actual.GetNodes().GetNodeCount() != 3 || !proto.Equal(actual, expected) {
+		actual := proto.CloneOf(control.state.GetFleetBaseline())
+		actual.RecountedFleets = nil // They only add conditions to the unlock.
+		if actual.GetNodes().GetNodeCount() != 3 || !proto.Equal(actual, expected) {
 			t.Errorf("the baseline after command %d is %v, expected %v with 3 nodes", index, actual, expected)
 		}
 	}
@@ -83,5 +88,43 @@ func TestNoCommandUnderTheAccessLockChangesTheFleetBaseline(t *testing.T) {
 	lockAccess()
 	if nodeCount := control.state.GetFleetBaseline().GetNodes().GetNodeCount(); nodeCount != 2 {
 		t.Errorf("the baseline of the next lock has %d nodes, expected 2", nodeCount)
+	}
+}
+
+func TestFurtherLockAddsTheFleetOfARecountToTheBaseline(t *testing.T) {
+	control := newFixture(t, 3)
+	control.recountFleet()
+	control.lockAccess()
+	control.replaceFacts(fleet.Disqualified)
+	control.lockAccess()
+	control.recountFleet()
+	for lockCount, expected := range [][]uint32{{3}, {3, 2}, {3, 2}} {
+		control.reloadState()
+		var actual []uint32
+		for _, baseline := range control.state.GetFleetBaseline().ListFleets() {
+			actual = append(actual, baseline.Lease.NodeCount)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the leases have %v nodes after %d further locks, expected %v", actual, lockCount, expected)
+		}
+		control.lockAccess()
+	}
+}
+
+func TestBaselineHasANodeThatOnlyThePendingLeaseRecordCanHave(t *testing.T) {
+	for _, hasLaterRecord := range []bool{false, true} {
+		control := newFixture(t, 3)
+		control.replaceFacts(fleet.Disqualified)
+		control.recountFleet()
+		control.reinstateFirstNode()
+		control.replaceFacts(fleet.Disqualified)
+		if hasLaterRecord {
+			control.recountFleet()
+		}
+		control.reloadState()
+		control.lockAccess()
+		if lease := control.state.GetFleetBaseline().Lease.ToLeaseFleet(); lease.HasDeparted(1) != hasLaterRecord {
+			t.Errorf("HasDeparted is %t, expected that only after a later record", !hasLaterRecord)
+		}
 	}
 }

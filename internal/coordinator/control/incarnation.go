@@ -30,6 +30,8 @@ type incarnationModule struct {
 	leaseFleet atomic.Pointer[restorepb.LeaseFleet]
 	// reinstatementCount has the reinstatements of disqualified nodes since feature.Version5.
 	reinstatementCount atomic.Pointer[wrapperspb.UInt32Value]
+	// reinstatedNodes has those since the leader could have begun the successor of leaseFleet.
+	reinstatedNodes atomic.Pointer[restorepb.ReinstatedNodes]
 	// fleetBaseline exists from the first command under the access lock until the unlock.
 	fleetBaseline atomic.Pointer[restorepb.FleetBaseline]
 

@@ -19,6 +19,7 @@ func (module *incarnationModule) loadLeaseFleet(store kv.Reader) error {
 	return errors.Join(
 		loadOptionalRecord(store, leaseFleetKey, &module.leaseFleet),
 		loadOptionalRecord(store, reinstatementCountKey, &module.reinstatementCount),
+		loadOptionalRecord(store, reinstatedNodesKey, &module.reinstatedNodes),
 		loadOptionalRecord(store, fleetBaselineKey, &module.fleetBaseline),
 	)
 }
@@ -67,6 +68,7 @@ func (module *incarnationModule) setLeaseFleet(change *Change, record *restorepb
 func (module *incarnationModule) storeLeaseFleet(change *Change, record *restorepb.LeaseFleet) {
 	change.Store.Set(leaseFleetKey, encodeRecord(record))
 	module.leaseFleet.Store(record)
+	module.forgetDepartedNodes(change)
 }
 
 // GetLeaseFleet returns the nodes of which the fleet lease needs a quorum. Without a record, those are all of nodes.

@@ -15,6 +15,6 @@ func (change *Change) ClearDisqualification(alias ids.NodeAlias) {
 		node.Facts = uint32(facts &^ fleet.Disqualified)
 		node.IsRetired = false
 		change.putNode(node)
-		change.state.incarnation.recordReinstatement(change)
+		change.state.incarnation.recordReinstatement(change, alias)
 	}
 }

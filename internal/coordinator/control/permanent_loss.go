@@ -41,6 +41,10 @@ func (assessor *LossAssessor) CountRemainingPieces(holders *record.Holders, inva
 	addSlots := func(aliases []ids.NodeAlias, isMarkedLost bool) {
 		for _, alias := range aliases {
 			node := assessor.state.GetNode(alias)
+			// An override has lost its join, so it can return only under another alias, as an unlisted node.
+			if node == nil && isMarkedLost {
+				continue
+			}
 			facts := fleet.Facts(node.GetFacts())
 			// One failed read can have a temporary cause, so the metadata must agree with it.
 			isLossRecorded := facts.IsFinal() || (isMarkedLost && !facts.HasAny(fleet.Contained|fleet.Suspended))

@@ -94,3 +94,9 @@ func TestUnlistedNodeDoesNotExit(t *testing.T) {
 	f.recordListedNodes(1)
 	f.expectResult(nil, completion)
 }
+
+func TestMarkedSlotOfANodeWhoseJoinIsLostDoesNotRemain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.checkRemainingPieces("before the reconciliation", record.Slot{Alias: 2}, nil, 1)
+	f.checkRemainingPieces("after it", record.Slot{Alias: 2, Lost: true}, nil, 0)
+}

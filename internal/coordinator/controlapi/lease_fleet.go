@@ -18,6 +18,8 @@ type fleetChange struct {
 	previous, successor fleet.LeaseFleet
 	// changeCount is fleet.CountChanges for the nodes of successor.
 	changeCount int
+	// announcedAt is the time of the term from which heartbeat replies state changeCount.
+	announcedAt time.Duration
 }
 
 // updateLeaseFleet makes the joins, departures and reinstatements of nodes count, if the leader held the lease after it read view.
@@ -40,13 +42,14 @@ func (leader *livenessLeader) updateLeaseFleet(ctx context.Context, term *livene
 		isPermitted = hasLease || isFirstUsableFleet(recorded, view.Nodes)
 	case hasLease:
 		change := &term.fleetChange
-		if changeCount := state.CountFleetChanges(view.Nodes); change.previous != recorded || change.changeCount > changeCount {
-			*change = fleetChange{previous: recorded, successor: expected, changeCount: changeCount}
-		}
-		expected = change.successor
-		term.withTracker(func(tracker *liveness.Tracker, _ time.Duration) {
-			isPermitted = tracker.HasQuorumSaved(view, recorded, change.changeCount)
+		changeCount := state.CountFleetChanges(view.Nodes)
+		term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
+			if change.previous != recorded || change.changeCount > changeCount {
+				*change = fleetChange{previous: recorded, successor: expected, changeCount: changeCount, announcedAt: now + fleetSizeInterval}
+			}
+			isPermitted = tracker.HasQuorumSaved(view, recorded, change.changeCount, change.announcedAt)
 		})
+		expected = change.successor
 	}
 	if !isPermitted {
 		return

@@ -3,6 +3,7 @@ package reconciliation
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -16,7 +17,11 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-const abortTimeout = time.Minute
+const (
+	abortTimeout = time.Minute
+	// maxUnprovenSegments keeps a response below 1 MB.
+	maxUnprovenSegments = 1024
+)
 
 // FindLostUploads implements restorepb.ReconciliationServer.
 func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.FindLostUploadsRequest,
@@ -37,10 +42,15 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 	view, _ := server.Control.GetView()
 	assessor := ranking.NewAssessor(view)
 	response := &restorepb.FindLostUploadsResponse{}
+	invalidAliases := map[string][]uint32{}
+	for _, invalid := range request.InvalidPieces {
+		invalidAliases[string(invalid.SegmentId)] = invalid.Aliases
+	}
 	err = metadata.ScanUnfinishedUploads(snapshot, func(upload metadata.UnfinishedUpload) error {
 		lost := &restorepb.LostUpload{Key: upload.Key, RemainingNanos: int64(upload.ExpiresAt.Sub(snapshot.Time()))}
 		var bucketID ids.BucketID
 		isPermanentlyLost := false
+		var unproven *shardpb.SegmentRecord
 		err := upload.VisitSegments(snapshot, func(segment record.View) error {
 			bucketID = segment.GetBucket()
 			var holders record.Holders
@@ -49,8 +59,11 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 				return nil
 			}
 			lost.SegmentCount++
-			if lossAssessor.CountRemainingPieces(&holders, nil) < ids.RequiredPieces {
+			id := segment.GetID()
+			if lossAssessor.CountRemainingPieces(&holders, invalidAliases[string(id[:])]) < ids.RequiredPieces {
 				isPermanentlyLost = true
+			} else if unproven == nil && lossAssessor.CountRemainingPieces(&holders, listHolders(&holders)) < ids.RequiredPieces {
+				unproven = &shardpb.SegmentRecord{SegmentId: id[:], Record: segment.EncodeWithoutKey()}
 			}
 			return nil
 		})
@@ -63,6 +76,9 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 			lost.Bucket = bucket.GetName()
 			lost.Account = server.Control.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
 			response.Uploads = append(response.Uploads, lost)
+		}
+		if request.Aborts && !isPermanentlyLost && unproven != nil && len(response.UnprovenSegments) < maxUnprovenSegments {
+			response.UnprovenSegments = append(response.UnprovenSegments, unproven)
 		}
 		if !request.Aborts || !isPermanentlyLost {
 			return nil
@@ -78,6 +94,13 @@ func (server *Server) FindLostUploads(ctx context.Context, request *restorepb.Fi
 		return err
 	})
 	return response, err
+}
+
+func listHolders(holders *record.Holders) (aliases []uint32) {
+	for _, alias := range slices.Concat(holders.GetAliases(), holders.GetLostAliases()) {
+		aliases = append(aliases, uint32(alias))
+	}
+	return aliases
 }
 
 func newAbortCommand(group replication.Group, shard ids.ShardID, bucket ids.BucketID, upload metadata.UnfinishedUpload,

@@ -1,6 +1,10 @@
 package fleet
 
-import "github.com/nimbara/nimbara/internal/model/ids"
+import (
+	"math/bits"
+
+	"github.com/nimbara/nimbara/internal/model/ids"
+)
 
 // GetLeaseQuorum returns how many of nodeCount nodes must follow a cluster for it to answer customers:
 // a quarter, and at least as many as a download needs, or a majority of a smaller fleet.
@@ -41,7 +45,12 @@ type LeaseFleet struct {
 // IsProvisional reports whether these nodes never could store a segment, or are none. They are then replaced without their
 // quorum, so they prove nothing to an unlock.
 func (leaseFleet *LeaseFleet) IsProvisional() bool {
-	return leaseFleet.LastAlias < ids.MinimumCommitPieces || leaseFleet.NodeCount == 0
+	// A restore or an override skips aliases, so LastAlias is only a bound.
+	joinedCount := leaseFleet.NodeCount
+	for _, departed := range []byte(leaseFleet.DepartedBitmap) {
+		joinedCount += bits.OnesCount8(departed)
+	}
+	return min(joinedCount, int(leaseFleet.LastAlias)) < ids.MinimumCommitPieces || leaseFleet.NodeCount == 0
 }
 
 // HasDeparted reports whether DepartedBitmap has alias.

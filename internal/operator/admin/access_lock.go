@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/proto/restorepb"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
@@ -113,12 +114,33 @@ func (client *Client) waitForOldFleetLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leaseDuration := max(settings.NodeOfflineTimeout.Get(values), time.Duration(list.FleetBaseline.GetOfflineTimeout()))
+	leaseDuration := settings.NodeOfflineTimeout.Get(values)
+	for _, baseline := range list.FleetBaseline.ListFleets() {
+		leaseDuration = max(leaseDuration, time.Duration(baseline.GetOfflineTimeout()))
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < leaseDuration {
 		return fmt.Errorf("old coordinators may accept writes for %s (%s): repeat the command with a longer --timeout",
 			leaseDuration, settings.NodeOfflineTimeout.GetName())
 	}
 	return poll.SleepFor(ctx, leaseDuration)
+}
+
+// CheckKeepsFleetBaseline refuses a change that would mislead the unlock. Below feature.Version5 the control group stores no
+// restorepb.FleetBaseline, and the unlock takes the present fleet and node.offline_timeout for those of the lost history.
+func (client *Client) CheckKeepsFleetBaseline(ctx context.Context, change *Change) error {
+	if !change.altersFleetLease {
+		return nil
+	}
+	progress, err := callControl(ctx, client, restorepb.NewReconciliationClient,
+		restorepb.ReconciliationClient.GetProgress, &restorepb.GetProgressRequest{})
+	if err != nil || progress.FeatureVersion >= feature.Version5 {
+		return err
+	}
+	if lock, err := client.FetchAccessLock(ctx); lock == nil {
+		return err
+	}
+	return fmt.Errorf("nothing was changed: access is locked and the feature version is %d, so the unlock needs the present "+
+		"nodes and %s; unlock first, or complete the upgrade", progress.FeatureVersion, settings.NodeOfflineTimeout.GetName())
 }
 
 func (status *Status) addAccessLockAlert(lock *pb.AccessLock) {

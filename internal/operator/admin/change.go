@@ -30,11 +30,14 @@ type Change struct {
 	assumption *shardpb.Assumption
 	// hazards are the reasons for confirmation that need no scan.
 	hazards []string
+	// altersFleetLease is set if the change retires or reinstates nodes, or shortens the fleet lease.
+	altersFleetLease bool
 }
 
 func (snapshot *Fleet) planFactChange(action string, members []Member, addedFacts fleet.Facts) *Change {
 	change := &Change{Action: action, Members: members, fleet: snapshot, assumption: &shardpb.Assumption{}}
 	change.assumption.Nodes = newFactAssumptions(members, addedFacts)
+	change.altersFleetLease = len(members) > 0 && addedFacts.IsFinal()
 	unlisted := FilterMembers(members, func(member Member) bool { return snapshot.isUnlisted[member.Alias] })
 	if len(unlisted) > 0 {
 		change.addHazard("%d of the nodes are not reconciled, so the effect on segments is unknown", len(unlisted))
@@ -123,6 +126,7 @@ func (snapshot *Fleet) PlanReinstatement(members []Member) *Change {
 		return member.Facts.HasAny(fleet.Suspended | fleet.Disqualified)
 	})
 	if slices.ContainsFunc(members, func(member Member) bool { return member.Facts.HasAny(fleet.Disqualified) }) {
+		change.altersFleetLease = true
 		change.assumeSubnetUpdate(listAliases(change.Members))
 	}
 	return change

@@ -83,6 +83,7 @@ func (snapshot *Fleet) planSettings(
 	})
 	change := snapshot.planFactChange("allow the disqualification of", members, fleet.Disqualified)
 	change.assumption.Settings = overrides
+	change.altersFleetLease = change.altersFleetLease || isShortened(settings.NodeOfflineTimeout)
 	if len(members) > 0 {
 		change.addHazard("restoring the setting does not undo a disqualification")
 	}

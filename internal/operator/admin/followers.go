@@ -59,9 +59,15 @@ func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts fo
 	return counts
 }
 
-// checkFollowersForUnlock fails unless the nodes that do not follow are too few for a fleet lease in the lost history.
+// checkFollowersForUnlock fails unless the nodes that do not follow are too few for a fleet lease in each lost history.
 func checkFollowersForUnlock(list *adminpb.ListNodesResponse, startedAt int64) error {
-	return cmp.Or(checkUnlockQuorum(countFollowers(list, startedAt)), checkLostFleets(list, startedAt))
+	for _, baseline := range list.FleetBaseline.ListFleets() {
+		lost := &adminpb.ListNodesResponse{Nodes: list.Nodes, ControlTime: list.ControlTime, FleetBaseline: baseline}
+		if err := cmp.Or(checkUnlockQuorum(countFollowers(lost, startedAt)), checkLostFleets(lost, startedAt)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkUnlockQuorum needs only the sizes of the fleet, which the programs of v0.4.0 also report.

@@ -99,6 +99,14 @@ func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
 			}
 		}, true},
 		"the lease counts no node": {100, func(list nodeList) { list.FleetBaseline.Lease.NodeCount = 0 }, false},
+		"a locked cluster was recounted with the nodes that are cut off": {200, func(list nodeList) {
+			first := list.FleetBaseline
+			setNodeStates(list.Nodes[40:], fleet.Disqualified, true)
+			recordBaseline(list)
+			first.RecountedFleets = append(first.RecountedFleets, list.FleetBaseline)
+			list.FleetBaseline = first
+			setNodeStates(list.Nodes[:21], 0, false)
+		}, false},
 		"false reports": {1000, func(list nodeList) {
 			for _, node := range list.Nodes[:100] {
 				node.KnownFleetChangeCount = 1 << 31

@@ -49,12 +49,16 @@ func (tracker *Tracker) GetFleetLease(view fleet.View, leaseFleet fleet.LeaseFle
 
 // HasQuorumSaved reports whether a lease quorum of leaseFleet has saved a result of fleet.CountChanges of at least
 // changeCount. A node whose program saves none counts too, or the fleet could not change until the nodes are upgraded.
-func (tracker *Tracker) HasQuorumSaved(view fleet.View, leaseFleet fleet.LeaseFleet, changeCount int) bool {
+//
+// Heartbeat replies have stated changeCount since announcedAt. A report from before that may be the count of a lost
+// history, which the reply then replaced with a lower one.
+func (tracker *Tracker) HasQuorumSaved(view fleet.View, leaseFleet fleet.LeaseFleet, changeCount int, announcedAt time.Duration) bool {
 	missingCount := fleet.GetLeaseQuorum(leaseFleet.NodeCount)
 	for node := range view.Nodes.AllNodes() {
 		status := tracker.GetNodeStatus(node.Alias)
 		knownCount := int(status.KnownFleetChangeCount)
-		if leaseFleet.HasNode(node) && status.HasHeartbeat && (knownCount == 0 || knownCount >= changeCount) {
+		isSaved := knownCount >= changeCount && status.LastContactAt >= announcedAt
+		if leaseFleet.HasNode(node) && status.HasHeartbeat && (knownCount == 0 || isSaved) {
 			missingCount--
 		}
 	}

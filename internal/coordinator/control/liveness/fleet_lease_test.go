@@ -77,6 +77,21 @@ func TestOnlyOneSideOfAPartitionedFleetAcceptsWrites(t *testing.T) {
 	}
 }
 
+func TestCountOfALostHistoryIsNotSavedInThisOne(t *testing.T) {
+	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1}})}
+	const changeCount, announcedAt = 2, 2 * time.Second
+	var tracker Tracker
+	for index, test := range []struct {
+		reportedCount uint32
+		isSaved       bool
+	}{{100, false}, {1, false}, {changeCount, true}} {
+		tracker.RecordHeartbeat(Heartbeat{Alias: 1, KnownFleetChangeCount: test.reportedCount}, view.Settings, time.Duration(index+1)*time.Second)
+		if tracker.HasQuorumSaved(view, fleet.NewLeaseFleet(view.Nodes), changeCount, announcedAt) != test.isSaved {
+			t.Errorf("HasQuorumSaved is %t after a report of %d, expected %t", !test.isSaved, test.reportedCount, test.isSaved)
+		}
+	}
+}
+
 func BenchmarkGetFleetLease(b *testing.B) {
 	var tracker Tracker
 	var view fleet.View

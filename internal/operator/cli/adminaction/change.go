@@ -80,6 +80,9 @@ func BindChange(
 		}
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
+		if err := run.Client.CheckKeepsFleetBaseline(ctx, proposal.Change); err != nil {
+			return Output{}, err
+		}
 		if isHarmless, _ := proposal.Change.IsHarmless(); !isHarmless && !*isConfirmed {
 			ctx = proposal.Change.WithPrecondition(ctx)
 		}

@@ -9,8 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/operator/backup"
+	"github.com/nimbara/nimbara/internal/operator/verify"
 	"github.com/nimbara/nimbara/proto/restorepb"
+	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // lostUpload is an unfinished upload with an unrecoverable segment.
@@ -35,7 +38,7 @@ func newLostUploadsCommand() *cobra.Command {
 		Short: "List or abort the unfinished uploads that have an unrecoverable segment",
 		Long: "List or abort the unfinished uploads that have an unrecoverable segment.\n\n" +
 			"They belong to no object, and cannot be completed unless their nodes return.\n" +
-			"--abort leaves those that may still recover, because their nodes are not retired.",
+			"--abort leaves those that may still recover, because their nodes are neither retired nor without the pieces.",
 		Args: cobra.NoArgs,
 	}
 	aborts := command.Flags().Bool("abort", false, "abort the permanently lost ones before their expiry")
@@ -71,12 +74,9 @@ func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts
 		}
 	}
 	for shard := range ids.ShardID(cluster.shardCount) {
-		response, err := backup.CallReconciliation(ctx, cluster.coordinators, shard.Group(),
-			restorepb.ReconciliationClient.FindLostUploads,
-			&restorepb.FindLostUploadsRequest{
-				Shard: uint32(shard), Limit: limit - uint32(len(report.LostUploads)), Aborts: aborts,
-				AnsweringAliases: answeringAliases,
-			})
+		response, err := cluster.scanLostUploads(ctx, &restorepb.FindLostUploadsRequest{
+			Shard: uint32(shard), Limit: limit - uint32(len(report.LostUploads)), Aborts: aborts, AnsweringAliases: answeringAliases,
+		})
 		if err != nil {
 			return report, fmt.Errorf("scan the uploads of shard %d: %w", shard, err)
 		}
@@ -93,6 +93,46 @@ func (cluster cluster) findLostUploads(ctx context.Context, limit uint32, aborts
 		}
 	}
 	return report, nil
+}
+
+// scanLostUploads repeats request with the results of reads, while that aborts further uploads.
+func (cluster cluster) scanLostUploads(ctx context.Context, request *restorepb.FindLostUploadsRequest,
+) (*restorepb.FindLostUploadsResponse, error) {
+	callShard := func() (*restorepb.FindLostUploadsResponse, error) {
+		return backup.CallReconciliation(ctx, cluster.coordinators, ids.ShardID(request.Shard).Group(),
+			restorepb.ReconciliationClient.FindLostUploads, request)
+	}
+	first, err := callShard()
+	for last := first; err == nil && len(last.UnprovenSegments) > 0; {
+		if request.InvalidPieces, err = cluster.readInvalidPieces(ctx, last.UnprovenSegments); err != nil {
+			return nil, err
+		}
+		last, err = callShard()
+		if last.GetAbortedCount() == 0 {
+			break
+		}
+		first.AbortedCount += last.AbortedCount
+	}
+	return first, err
+}
+
+func (cluster cluster) readInvalidPieces(ctx context.Context, records []*shardpb.SegmentRecord) (pieces []*shardpb.InvalidPieces, err error) {
+	page, err := verify.ParseRecords(records)
+	if err != nil {
+		return nil, err
+	}
+	config, stop := cluster.startVerifier(ctx, verify.DefaultNodeTimeout)
+	defer stop()
+	view, _ := cluster.fleet.GetView()
+	config.ReportDefects = func(_ context.Context, _ []record.View, segments []verify.Defects) error {
+		for _, defects := range segments {
+			invalid, _ := convertDefects(defects, view.Nodes)
+			pieces = append(pieces, invalid)
+		}
+		return nil
+	}
+	_, err = verify.VerifySegments(ctx, config, func(_ context.Context, visit func([]record.View) error) error { return visit(page) })
+	return pieces, err
 }
 
 func (report lostUploadReport) formatLines(remark string) []string {
