@@ -129,11 +129,14 @@ The first version derived the number of changes and the backup's fleet from the 
 | Use only the lease's record of the backup | Refuses the restore of a backup from just after many joins |
 | **Store the nodes, the lease's record, the number of changes and `node.offline_timeout`** | Chosen |
 
-By reasoning, and without a test, the baseline is inexact in three cases:
+Reasoning found four cases in which that was inexact. None was reproduced as a lost write on separate processes.
 
-- An override during an upgrade has none until the control group reaches feature version 5.
-- The backup is of a locked cluster after a recount, and that cluster was unlocked later. The baseline has the earlier record.
-- Nodes were reinstated and retired again while the successor of the backup's record waited for its quorum, and the old side reinstates them once more.
+| Case | Fix | Test |
+|---|---|---|
+| An override during an upgrade has no baseline until the control group reaches feature version 5, whose replicas refuse an unknown field | Under such a lock the admin program refuses to retire or reinstate nodes, and to lower `node.offline_timeout` | `TestFleetLeaseIsNotShortenedUnderALockWithoutABaseline` |
+| The backup is of a locked cluster after a recount, and that cluster was unlocked later | A further lock adds the recounted fleet to the baseline, and the unlock checks each | `TestFurtherLockAddsTheFleetOfARecountToTheBaseline` |
+| Nodes were reinstated and retired again while the successor of the backup's record waited for its quorum, and the old side reinstates them once more | The control group stores the nodes that were reinstated since the record, and the baseline counts them as possible members | `TestBaselineHasANodeThatOnlyThePendingLeaseRecordCanHave` |
+| Just after an unlock, nodes still report the higher number of the lost history, so a change counted before they had saved it | Only a report from after the change's announcement counts | `TestCountOfALostHistoryIsNotSavedInThisOne` |
 
 ## A backup with under 35 nodes
 

@@ -7,6 +7,9 @@
 **Fix.** The first fleet of 35 nodes is recorded without a lease. A restore of a backup from before it needs `--old-coordinators-stopped`.
 Such a backup has no object with content.
 
-**Test.** `TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes` fails without the fix.
+**Sibling.** The first fleet was recognised by its last alias, which a restore or an override raises by 10,000. The nodes are now counted.
+
+**Tests.** `TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes` and `TestSkippedAliasesDoNotEndAProvisionalFleet`.
 
 **What remains.** A restore brings back the record of its backup. If too few of those nodes are left, the cluster needs `admin access recount-fleet`, which its alert names.
+An automatic recount was rejected: the restored cluster cannot tell departed nodes from those that follow another history.

@@ -6,6 +6,6 @@
 
 **Cause.** Reconciliation asked the control group to record an alias that it lacks, and a filter pass refused that alias.
 
-**Fix.** `--mark-unread` marks such slots lost without recording the node, which rejoins unlisted under another alias. A pass skips a lost slot of an unknown alias. `delete-lost` still counts such a slot as a piece that may return.
+**Fix.** `--mark-unread` marks such slots lost without recording the node, which rejoins unlisted under another alias. A pass skips a lost slot of an unknown alias. `delete-lost` and `lost-uploads` do not count it, since they need `--ignore-unknown-nodes`.
 
-**Test.** `TestUnreadNodeWhoseJoinIsLostIsNotRecorded` and `TestLostSlotOfANodeWhoseJoinIsLostStopsNoFilter`.
+**Test.** `TestUnreadNodeWhoseJoinIsLostIsNotRecorded`, `TestMarkedSlotOfANodeWhoseJoinIsLostDoesNotRemain` and `TestLostSlotOfANodeWhoseJoinIsLostStopsNoFilter`.
