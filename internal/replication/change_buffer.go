@@ -122,6 +122,11 @@ func (transaction *recordingTransaction) Delete(key []byte) {
 	transaction.Transaction.Delete(key)
 }
 
+// GetUnrecorded serves kv.SetWithoutBackup.
+func (transaction *recordingTransaction) GetUnrecorded() kv.Transaction {
+	return transaction.Transaction
+}
+
 func (transaction *recordingTransaction) recordChange(change kv.Change) {
 	entry := &transaction.entries[len(transaction.entries)-1]
 	entry.rows = kv.AppendChange(entry.rows, change)

@@ -30,9 +30,11 @@ type Checkpoint struct {
 	// The offset in the change stream up to which the checkpoint reaches.
 	ChangesEnd int64 `protobuf:"varint,2,opt,name=changes_end,json=changesEnd,proto3" json:"changes_end,omitempty"`
 	// The positions are a consistent cut, and each chain has a complete dump.
-	IsRestorePoint  bool   `protobuf:"varint,3,opt,name=is_restore_point,json=isRestorePoint,proto3" json:"is_restore_point,omitempty"`
-	AuthorityDigest string `protobuf:"bytes,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
-	ClusterId       uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	IsRestorePoint bool `protobuf:"varint,3,opt,name=is_restore_point,json=isRestorePoint,proto3" json:"is_restore_point,omitempty"`
+	// If not empty, the checkpoint is a partial point: a restore point, except that these shards had no leader, and are at an earlier position.
+	LaggingGroups   []uint32 `protobuf:"varint,17,rep,packed,name=lagging_groups,json=laggingGroups,proto3" json:"lagging_groups,omitempty"`
+	AuthorityDigest string   `protobuf:"bytes,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
+	ClusterId       uint64   `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The cluster incarnation that the coordinators announced. Release v0.4.0 omits it.
 	Incarnation *uint64 `protobuf:"varint,16,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	// The last frame before changes_end.
@@ -42,11 +44,11 @@ type Checkpoint struct {
 	ChainStarts    []int64  `protobuf:"varint,6,rep,packed,name=chain_starts,json=chainStarts,proto3" json:"chain_starts,omitempty"`
 	RecoveryEpochs []uint64 `protobuf:"varint,7,rep,packed,name=recovery_epochs,json=recoveryEpochs,proto3" json:"recovery_epochs,omitempty"`
 	Indexes        []uint64 `protobuf:"varint,8,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
-	// Only a restore point has the remaining fields.
+	// The times are those of each group's last mark. Release v0.4.0 has them only in a restore point.
 	ControlTime int64 `protobuf:"varint,9,opt,name=control_time,json=controlTime,proto3" json:"control_time,omitempty"`
 	// The replicated time of each group minus control_time.
 	TimeOffsets []int64 `protobuf:"zigzag64,10,rep,packed,name=time_offsets,json=timeOffsets,proto3" json:"time_offsets,omitempty"`
-	// The highest of any group.
+	// Only a restore point and a partial one have the remaining fields. This is the highest of any group.
 	FeatureVersion uint32 `protobuf:"varint,11,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Has no assignments.
 	Membership *replicationpb.Membership `protobuf:"bytes,12,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -105,6 +107,13 @@ func (x *Checkpoint) GetIsRestorePoint() bool {
 		return x.IsRestorePoint
 	}
 	return false
+}
+
+func (x *Checkpoint) GetLaggingGroups() []uint32 {
+	if x != nil {
+		return x.LaggingGroups
+	}
+	return nil
 }
 
 func (x *Checkpoint) GetAuthorityDigest() string {
@@ -202,13 +211,14 @@ var File_backuppb_archive_proto protoreflect.FileDescriptor
 
 const file_backuppb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\xe8\x05\n" +
+	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\x8f\x06\n" +
 	"\n" +
 	"Checkpoint\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1f\n" +
 	"\vchanges_end\x18\x02 \x01(\x03R\n" +
 	"changesEnd\x12(\n" +
-	"\x10is_restore_point\x18\x03 \x01(\bR\x0eisRestorePoint\x12)\n" +
+	"\x10is_restore_point\x18\x03 \x01(\bR\x0eisRestorePoint\x12%\n" +
+	"\x0elagging_groups\x18\x11 \x03(\rR\rlaggingGroups\x12)\n" +
 	"\x10authority_digest\x18\x04 \x01(\tR\x0fauthorityDigest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12%\n" +

@@ -85,6 +85,8 @@ type RestoreOptions struct {
 	Interrupted Attempt
 	// Until, unless it is zero, selects the last restore point up to that time from a continuous backup.
 	Until time.Time
+	// AcceptsPartialPoint is that of archive.LoadOptions.
+	AcceptsPartialPoint bool
 	// TemporaryDirectory receives the sorted changes of a continuous backup. If it is empty, os.TempDir does.
 	TemporaryDirectory string
 }
@@ -112,6 +114,9 @@ func (restorer *Restorer) Close() error { return restorer.source.close() }
 
 // ListWarnings describes the damage of the backup that the restore has avoided.
 func (restorer *Restorer) ListWarnings() []string { return restorer.source.warnings }
+
+// GetPartialWarning returns "" unless some shards are restored to an earlier time than the others.
+func (restorer *Restorer) GetPartialWarning() string { return restorer.source.partialWarning }
 
 // ListLaterRevocations describes the access that the restore withdraws because a later state in the archive lacks it.
 func (restorer *Restorer) ListLaterRevocations() []string { return restorer.laterRevocations }

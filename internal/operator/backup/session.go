@@ -65,6 +65,8 @@ type groupProgress struct {
 	// position is nil, and chainStart 0, without a chain.
 	position   *replicationpb.ViewPosition
 	chainStart int64
+	// markTime is the replicated time of the last mark that the chain has reached, or 0.
+	markTime int64
 	// dump is the newest in the chain.
 	dump archive.Dump
 	// leader is that of the last round, or empty.
@@ -119,6 +121,9 @@ func (backup *continuousBackup) openSession() (*session, error) {
 		for group, chainStart := range last.ChainStarts {
 			if chainStart != 0 {
 				opened.groups[group] = groupProgress{position: archive.GetPosition(last, ids.GroupID(group)), chainStart: chainStart}
+			}
+			if chainStart != 0 && len(last.TimeOffsets) == groupCount {
+				opened.groups[group].markTime = last.ControlTime + last.TimeOffsets[group]
 			}
 		}
 		// On a full disk, the removal of expired files must precede the first write.
@@ -191,7 +196,11 @@ func (current *session) addCheckpoint(ctx context.Context) (failure, archiveErro
 		failure = current.checkChains(cut)
 	}
 	checkpoint := current.newCheckpoint(cut, incarnation)
-	if failure == nil {
+	checkpoint.IsRestorePoint = failure == nil
+	if fetchError == nil {
+		checkpoint.LaggingGroups = current.listLaggingGroups(cut)
+	}
+	if checkpoint.IsRestorable() {
 		describeRestorePoint(checkpoint, cut, cluster)
 	}
 	if slices.Max(checkpoint.ChainStarts) != 0 && len(cut.Responders) > 0 {
@@ -294,6 +303,11 @@ func (current *session) appendChanges(ctx context.Context, cluster *clusterView,
 	for _, group := range lostGroups {
 		current.groups[group].endChain()
 	}
+	for _, fetched := range ranges {
+		if id := fetched.After.Group; current.groups[id].position != nil && fetched.After.Index == fetched.ThroughIndex {
+			current.groups[id].markTime = cut.Marks[id].State.Time
+		}
+	}
 	if len(lostGroups) > 0 {
 		current.Logger.Info("the next changes of some groups are too large or no longer buffered, so they are dumped again",
 			"group_count", len(lostGroups))
@@ -314,11 +328,28 @@ func (current *session) getBacklogLimit() int64 {
 	}
 }
 
+func (group *groupProgress) hasReached(mark *replicationpb.CutMark) bool {
+	return group.dump.Offset != 0 && group.position.GetIndex() == mark.State.Index
+}
+
+// listLaggingGroups returns the shards without a mark, if nothing else keeps cut from being a restore point.
+func (current *session) listLaggingGroups(cut replication.Cut) (laggingGroups []uint32) {
+	for id, group := range current.groups {
+		switch mark := cut.Marks[id]; {
+		case mark == nil && ids.GroupID(id) != ids.ControlGroup && group.dump.Offset != 0 && group.markTime != 0:
+			laggingGroups = append(laggingGroups, uint32(id))
+		case mark == nil || !mark.IsExact || !group.hasReached(mark) || mark.State.ClusterId != current.clusterID:
+			return nil
+		}
+	}
+	return laggingGroups
+}
+
 // checkChains returns nil if each group has a dump, and the changes from that to its mark.
 func (current *session) checkChains(cut replication.Cut) error {
 	missingCount := 0
 	for id, group := range current.groups {
-		if group.dump.Offset == 0 || group.position.GetIndex() != cut.Marks[id].State.Index {
+		if !group.hasReached(cut.Marks[id]) {
 			missingCount++
 		}
 	}
@@ -335,10 +366,12 @@ func (current *session) newCheckpoint(cut replication.Cut, incarnation ids.Incar
 		AuthorityDigest: digestAuthority(current.AuthorityPEM),
 		ClusterId:       current.clusterID,
 		Incarnation:     new(uint64(incarnation)),
+		ControlTime:     current.groups[ids.ControlGroup].markTime,
 	}
 	for _, group := range current.groups {
 		checkpoint.ChainStarts = append(checkpoint.ChainStarts, group.chainStart)
 		checkpoint.RecoveryEpochs = append(checkpoint.RecoveryEpochs, group.position.GetRecoveryEpoch())
+		checkpoint.TimeOffsets = append(checkpoint.TimeOffsets, group.markTime-checkpoint.ControlTime)
 		checkpoint.Indexes = append(checkpoint.Indexes, group.position.GetIndex())
 	}
 	return checkpoint
@@ -346,13 +379,10 @@ func (current *session) newCheckpoint(cut replication.Cut, incarnation ids.Incar
 
 func describeRestorePoint(checkpoint *backuppb.Checkpoint, cut replication.Cut, cluster *clusterView) {
 	control := cut.Marks[ids.ControlGroup].State
-	checkpoint.IsRestorePoint = true
-	checkpoint.ControlTime = control.Time
 	checkpoint.Addresses = cluster.addresses
 	checkpoint.Membership = proto.CloneOf(control.Membership)
 	checkpoint.Membership.Assignments = nil
 	for _, mark := range cut.Marks {
-		checkpoint.TimeOffsets = append(checkpoint.TimeOffsets, mark.State.Time-control.Time)
-		checkpoint.FeatureVersion = max(checkpoint.FeatureVersion, mark.State.FeatureVersion)
+		checkpoint.FeatureVersion = max(checkpoint.FeatureVersion, mark.GetState().GetFeatureVersion())
 	}
 }

@@ -24,6 +24,8 @@ type source struct {
 	manifest     Manifest
 	warnings     []string
 	isContinuous bool
+	// partialWarning is empty unless the source is a partial point.
+	partialWarning string
 	// laterStates has the newest first.
 	laterStates []control.LaterState
 	// newestIncarnation is the highest of any restore point.
@@ -68,7 +70,9 @@ func openRestorePoint(ctx context.Context, directory string, options RestoreOpti
 	if err != nil {
 		return nil, err
 	}
-	point, err := archive.Load(ctx, directory, archive.LoadOptions{Until: options.Until, TemporaryDirectory: options.TemporaryDirectory})
+	point, err := archive.Load(ctx, directory, archive.LoadOptions{
+		Until: options.Until, AcceptsPartialPoint: options.AcceptsPartialPoint, TemporaryDirectory: options.TemporaryDirectory,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("backup %s: %w", directory, err)
 	}
@@ -78,7 +82,7 @@ func openRestorePoint(ctx context.Context, directory string, options RestoreOpti
 	}
 	return &source{
 		directory: directory, manifest: newPointManifest(point.Checkpoint), warnings: point.Warnings, isContinuous: true, laterStates: laterStates,
-		newestIncarnation: end.Incarnation, close: point.Close,
+		newestIncarnation: end.Incarnation, close: point.Close, partialWarning: archive.DescribePartialPoint(point.Checkpoint),
 		openDump: func(group ids.GroupID) (io.ReadCloser, error) {
 			return openPipe(func(pipe io.Writer) error { return point.WriteDump(pipe, group) }), nil
 		},

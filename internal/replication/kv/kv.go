@@ -33,6 +33,15 @@ type Transaction interface {
 	Delete(key []byte)
 }
 
+// SetWithoutBackup is Set for a value that a restore does not need. A continuous backup may keep any earlier value of key
+// since its last Set, or after a Delete none.
+func SetWithoutBackup(transaction Transaction, key, value []byte) {
+	if recording, isRecorded := transaction.(interface{ GetUnrecorded() Transaction }); isRecorded {
+		transaction = recording.GetUnrecorded()
+	}
+	transaction.Set(key, value)
+}
+
 // PrefixEnd returns the smallest key above every key that starts with prefix, or
 // nil if there is none.
 func PrefixEnd(prefix []byte) []byte {

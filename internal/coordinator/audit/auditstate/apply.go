@@ -18,6 +18,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
@@ -314,15 +315,34 @@ func (update *update) changeSuspension(command *auditpb.ChangeSuspension) error 
 	return nil
 }
 
+// passesPerBackup is the interval at which a continuous backup gets the counters of a node without a defect. It
+// is 20 minutes of audits, which a restore may lose.
+const passesPerBackup = 64
+
+// hasOnlyRoutinePasses reports whether no verdict depends on the difference between the counters of before and after.
+func hasOnlyRoutinePasses(before, after *reputation.Record) bool {
+	return before.Score == 0 && after.Score == 0 && len(after.Pending) == 0 && before.Vetted == after.Vetted &&
+		before.RandomPassed > 0 && before.Passed/passesPerBackup == after.Passed/passesPerBackup
+}
+
 // commit writes the changes to the store and publishes them in memory.
 func (update *update) commit() (err error) {
 	store := update.change.Store
-	putRow := func(keyType byte, id uint64, row proto.Message) {
+	encodeRow := func(row proto.Message) []byte {
 		encoded, encodeErr := proto.MarshalOptions{Deterministic: true}.Marshal(row)
 		err = errors.Join(err, encodeErr)
-		store.Set(encodeKey(keyType, id), encoded)
+		return encoded
+	}
+	putRow := func(keyType byte, id uint64, row proto.Message) { store.Set(encodeKey(keyType, id), encodeRow(row)) }
+	// A restore drops every round.
+	putRound := func(id RoundID, row *auditpb.Round) {
+		kv.SetWithoutBackup(store, encodeKey(keyRound, uint64(id)), encodeRow(row))
 	}
 	for alias, record := range update.reputations {
+		if !update.historyChanged[alias] && hasOnlyRoutinePasses(update.state.GetReputation(alias), record) {
+			kv.SetWithoutBackup(store, encodeKey(keyCounters, uint64(alias)), encodeRow(auditpb.NewCounters(record)))
+			continue
+		}
 		putRow(keyCounters, uint64(alias), auditpb.NewCounters(record))
 		if update.historyChanged[alias] {
 			putRow(keyHistory, uint64(alias), auditpb.NewHistory(record))
@@ -345,11 +365,11 @@ func (update *update) commit() (err error) {
 		state.reporters = reporters
 	}
 	if round := update.issuedRound; round != nil {
-		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes})
+		putRound(round.ID, &auditpb.Round{Stripes: round.Stripes})
 		state.addRound(round)
 	}
 	if round := update.confirmedRound; round != nil {
-		putRow(keyRound, uint64(round.ID), &auditpb.Round{Stripes: round.Stripes, Confirmation: round.Confirmation})
+		putRound(round.ID, &auditpb.Round{Stripes: round.Stripes, Confirmation: round.Confirmation})
 		state.rounds[round.ID] = round
 	}
 	if round := update.closedRound; round != nil {

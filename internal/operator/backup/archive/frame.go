@@ -133,7 +133,7 @@ func parseCheckpoint(payload []byte) (*backuppb.Checkpoint, error) {
 	groupCount := len(checkpoint.ChainStarts)
 	isValid := groupCount >= 2 && groupCount <= replication.MaxShardCount+1 &&
 		len(checkpoint.RecoveryEpochs) == groupCount && len(checkpoint.Indexes) == groupCount &&
-		(!checkpoint.IsRestorePoint || len(checkpoint.TimeOffsets) == groupCount)
+		(!checkpoint.IsRestorable() || len(checkpoint.TimeOffsets) == groupCount)
 	if !isValid {
 		return nil, errDamagedFrame
 	}

@@ -63,6 +63,9 @@ func (files *inventory) newListing(points pointList) Listing {
 			incomplete = append(incomplete, point)
 		}
 	}
+	if previous != nil {
+		listing.Warnings = append(listing.Warnings, points.describeLaterPartialPoint(*previous, time.Time{})...)
+	}
 	if len(incomplete) > 0 {
 		listing.Warnings = append(listing.Warnings, formatIncompleteWarning(incomplete))
 		if checkpoint, err := incomplete[len(incomplete)-1].readCheckpoint(); err == nil {

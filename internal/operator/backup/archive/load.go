@@ -31,6 +31,8 @@ type LoadOptions struct {
 	// Until, unless it is zero, is the latest acceptable time of the restore point. It may be at most MaxPointInterval
 	// after the newest one.
 	Until time.Time
+	// AcceptsPartialPoint lets a partial point count as a restore point.
+	AcceptsPartialPoint bool
 	// TemporaryDirectory needs room for the changes since the dumps, which are about their size at most.
 	TemporaryDirectory string
 }
@@ -71,6 +73,9 @@ func Load(ctx context.Context, directory string, options LoadOptions) (*Point, e
 		if err != nil {
 			return nil, err
 		}
+		if options.AcceptsPartialPoint {
+			list = list.withPartialPoints()
+		}
 		index, err := search.selectPoint(list)
 		if err != nil {
 			if damage := slices.Concat(search.warnings, files.newListing(list).Warnings); len(damage) > 0 {
@@ -84,7 +89,8 @@ func Load(ctx context.Context, directory string, options LoadOptions) (*Point, e
 		} else if err != nil {
 			return nil, err
 		}
-		point.Warnings = removeDuplicates(slices.Concat(search.warnings, point.Warnings, files.describeSkippedPoints(list, index, options.Until)))
+		point.Warnings = removeDuplicates(slices.Concat(search.warnings, point.Warnings, files.describeSkippedPoints(list, index, options.Until),
+			list.describeLaterPartialPoint(point.listed, options.Until)))
 		point.laterControlStates = slices.DeleteFunc(list.controlStates, func(state listedPoint) bool {
 			return compareControlStates(state, point.listed) <= 0
 		})
@@ -207,8 +213,8 @@ func readDump(dump storedFile, read func(*storage.DumpReader) error) error {
 // checkDumpHeader returns nil if header precedes checkpoint in the history of group.
 func checkDumpHeader(header *replicationpb.SnapshotHeader, checkpoint *backuppb.Checkpoint, group ids.GroupID) error {
 	expected := GetPosition(checkpoint, group)
-	// Only a restore point is certain to have reached a dump that began before it.
-	isAhead := checkpoint.IsRestorePoint && header.State.Index > expected.Index
+	// Only a restore point is certain to have reached a dump that began before it. A partial one needs a dump that it has reached.
+	isAhead := checkpoint.IsRestorable() && header.State.Index > expected.Index
 	if header.Group != expected.Group || !replication.IsSameHistory(expected, header.State) || isAhead {
 		return fmt.Errorf("it is at {%v}, expected a position up to {%v}", replication.NewViewPosition(header.Group, header.State), expected)
 	}
@@ -232,7 +238,7 @@ func (point *Point) WriteDump(destination io.Writer, group ids.GroupID) error {
 		}
 		state := base.Header.State
 		state.Index = checkpoint.Indexes[group]
-		if checkpoint.IsRestorePoint {
+		if checkpoint.IsRestorable() {
 			state.Time = checkpoint.ControlTime + checkpoint.TimeOffsets[group]
 			state.FeatureVersion = checkpoint.FeatureVersion
 		}

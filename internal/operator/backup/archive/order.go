@@ -153,6 +153,8 @@ func (point listedPoint) readCheckpoint() (checkpoint storedCheckpoint, err erro
 type pointList struct {
 	// points is in ascending order.
 	points []listedPoint
+	// partialPoints has those with their files, in ascending order.
+	partialPoints []listedPoint
 	// controlStates has every checkpoint with a chain of the control group, which needs no cut to be consistent.
 	controlStates []listedPoint
 	damagedFiles  []damagedFile
@@ -173,10 +175,12 @@ func (files *inventory) listPoints() (pointList, error) {
 			point := listedPoint{
 				pointOrder: files.getOrder(checkpoint.Checkpoint), clusterID: checkpoint.ClusterId,
 				controlEpoch: checkpoint.RecoveryEpochs[ids.ControlGroup], controlIndex: checkpoint.Indexes[ids.ControlGroup],
-				file: &file, filePosition: checkpoint.filePosition, hasFiles: checkpoint.IsRestorePoint && files.hasFiles(checkpoint),
+				file: &file, filePosition: checkpoint.filePosition, hasFiles: checkpoint.IsRestorable() && files.hasFiles(checkpoint),
 			}
 			if checkpoint.IsRestorePoint {
 				list.points = append(list.points, point)
+			} else if point.hasFiles {
+				list.partialPoints = append(list.partialPoints, point)
 			}
 			if checkpoint.ChainStarts[ids.ControlGroup] != 0 {
 				list.controlStates = append(list.controlStates, point)
@@ -189,6 +193,9 @@ func (files *inventory) listPoints() (pointList, error) {
 			return pointList{}, err
 		}
 	}
-	slices.SortFunc(list.points, func(left, right listedPoint) int { return left.compare(right.pointOrder) })
+	slices.SortFunc(list.points, comparePoints)
+	slices.SortFunc(list.partialPoints, comparePoints)
 	return list, nil
 }
+
+func comparePoints(left, right listedPoint) int { return left.compare(right.pointOrder) }

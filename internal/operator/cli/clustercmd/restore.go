@@ -57,6 +57,8 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		"test the backup in a separate cluster without nodes, with its own certificate authority")
 	command.Flags().BoolVar(&options.AcceptsExpiredBackup, "accept-expired-backup", false,
 		"replace the cluster although the backup is older than gc.trash_retention, so that some objects may be unreadable")
+	command.Flags().BoolVar(&options.AcceptsPartialPoint, "accept-partial-point", false,
+		"also consider the points at which some shards had no leader, and restore an earlier state of only those")
 	command.Flags().StringVar(&options.backupDirectory, "backup", "", "directory that \"nimbara admin backup\" wrote")
 	command.Flags().StringVar(&options.until, "until", "",
 		"restore a continuous backup to its last point up to this time, such as "+backup.TimeExamples+" (default: its newest point)")
@@ -118,7 +120,7 @@ func (options *restoreOptions) restoreCluster(command *cobra.Command, directory 
 		command.Printf("As later in the backup, %s.\n", revocation)
 	}
 	printZoneWarning(command, authority)
-	for _, warning := range []string{restorer.GetExpiryWarning(), restorer.GetGenerationWarning()} {
+	for _, warning := range []string{restorer.GetPartialWarning(), restorer.GetExpiryWarning(), restorer.GetGenerationWarning()} {
 		if warning != "" {
 			command.PrintErrf("Warning: %s.\n", warning)
 		}
