@@ -133,7 +133,7 @@ Reasoning found four cases in which that was inexact. None was reproduced as a l
 
 | Case | Fix | Test |
 |---|---|---|
-| An override during an upgrade has no baseline until the control group reaches feature version 5, whose replicas refuse an unknown field | Under such a lock the admin program refuses to retire or reinstate nodes, and to lower `node.offline_timeout` | `TestFleetLeaseIsNotShortenedUnderALockWithoutABaseline` |
+| An override by the program of v0.4.0 has no baseline until the control group reaches feature version 5, whose replicas refuse an unknown field | Under such a lock the admin program refuses to retire or reinstate nodes, and to lower `node.offline_timeout` | `TestFleetLeaseIsNotShortenedUnderALockWithoutABaseline` |
 | The backup is of a locked cluster after a recount, and that cluster was unlocked later | A further lock adds the recounted fleet to the baseline, and the unlock checks each | `TestFurtherLockAddsTheFleetOfARecountToTheBaseline` |
 | Nodes were reinstated and retired again while the successor of the backup's record waited for its quorum, and the old side reinstates them once more | The control group stores the nodes that were reinstated since the record, and the baseline counts them as possible members | `TestBaselineHasANodeThatOnlyThePendingLeaseRecordCanHave` |
 | Just after an unlock, nodes still report the higher number of the lost history, so a change counted before they had saved it | Only a report from after the change's announcement counts | `TestCountOfALostHistoryIsNotSavedInThisOne` |

@@ -40,6 +40,9 @@ func (s adminServer) GetReplicationStatus(
 		Zones:               h.node.ListZones(),
 		Membership:          &pb.Membership{Version: membership.GetVersion(), ReplicaCount: membership.GetReplicaCount()},
 	}
+	if positions := h.changes.archivedPositions.Load(); positions != nil {
+		status.ArchivedPositions = *positions
+	}
 	for _, member := range h.listMembers() {
 		replicated := consensus.FindMember(membership, member.Name)
 		status.Membership.Members = append(status.Membership.Members, &pb.Member{

@@ -36,6 +36,8 @@ type changeBuffer struct {
 	byteLimit int
 	// subscriptionEnd is nil without a subscription.
 	subscriptionEnd atomic.Pointer[time.Time]
+	// archivedPositions is pb.ReplicationStatus.ArchivedPositions.
+	archivedPositions atomic.Pointer[[]*pb.ViewPosition]
 
 	mutex  sync.Mutex
 	groups []groupChanges

@@ -73,9 +73,11 @@ type ReplicationStatus struct {
 	// The highest epoch of any history or override that the coordinator knows of.
 	HighestEpoch uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// Ordered by name. Empty while the members are unknown.
-	Zones         []*ZoneStatus `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Zones []*ZoneStatus `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The last TakeCutRequest.archived_positions that was not empty.
+	ArchivedPositions []*ViewPosition `protobuf:"bytes,30,rep,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicationStatus) Reset() {
@@ -171,6 +173,13 @@ func (x *ReplicationStatus) GetZones() []*ZoneStatus {
 	return nil
 }
 
+func (x *ReplicationStatus) GetArchivedPositions() []*ViewPosition {
+	if x != nil {
+		return x.ArchivedPositions
+	}
+	return nil
+}
+
 type ZoneStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the members without a zone.
@@ -254,7 +263,9 @@ type GroupStatus struct {
 	// The feature version at applied_index.
 	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The time of the entry at applied_index.
-	AppliedTime   int64 `protobuf:"varint,20,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"`
+	AppliedTime int64 `protobuf:"varint,20,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"`
+	// The last entry of the local replica, which need not be committed.
+	LogEnd        *ViewPosition `protobuf:"bytes,30,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +389,13 @@ func (x *GroupStatus) GetAppliedTime() int64 {
 		return x.AppliedTime
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetLogEnd() *ViewPosition {
+	if x != nil {
+		return x.LogEnd
+	}
+	return nil
 }
 
 type ChangeMembershipRequest struct {
@@ -1283,9 +1301,11 @@ type TakeCutRequest struct {
 	// The coordinators whose groups are marked.
 	Coordinators []string `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// Bounds each step.
-	TimeoutNanos  int64 `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutNanos int64 `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	// The entries up to which the backup has the groups. It states them while it adds no restore points.
+	ArchivedPositions []*ViewPosition `protobuf:"bytes,3,rep,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TakeCutRequest) Reset() {
@@ -1330,6 +1350,13 @@ func (x *TakeCutRequest) GetTimeoutNanos() int64 {
 		return x.TimeoutNanos
 	}
 	return 0
+}
+
+func (x *TakeCutRequest) GetArchivedPositions() []*ViewPosition {
+	if x != nil {
+		return x.ArchivedPositions
+	}
+	return nil
 }
 
 type TakeCutResponse struct {
@@ -1999,7 +2026,7 @@ var File_replicationpb_admin_proto protoreflect.FileDescriptor
 const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\x1a\x1freplicationpb/replication.proto\"\x1d\n" +
-	"\x1bGetReplicationStatusRequest\"\xe0\x03\n" +
+	"\x1bGetReplicationStatusRequest\"\xb5\x04\n" +
 	"\x11ReplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12B\n" +
 	"\n" +
@@ -2011,12 +2038,13 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x06 \x03(\v2\x1f.nimbara.replication.v1.ProblemR\bproblems\x121\n" +
 	"\x14disconnected_members\x18\a \x03(\tR\x13disconnectedMembers\x12#\n" +
 	"\rhighest_epoch\x18\b \x01(\x04R\fhighestEpoch\x128\n" +
-	"\x05zones\x18\t \x03(\v2\".nimbara.replication.v1.ZoneStatusR\x05zones\"n\n" +
+	"\x05zones\x18\t \x03(\v2\".nimbara.replication.v1.ZoneStatusR\x05zones\x12S\n" +
+	"\x12archived_positions\x18\x1e \x03(\v2$.nimbara.replication.v1.ViewPositionR\x11archivedPositions\"n\n" +
 	"\n" +
 	"ZoneStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x122\n" +
-	"\x15dependent_group_count\x18\x03 \x01(\rR\x13dependentGroupCount\"\xca\x03\n" +
+	"\x15dependent_group_count\x18\x03 \x01(\rR\x13dependentGroupCount\"\x89\x04\n" +
 	"\vGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -2034,7 +2062,8 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	" \x01(\bR\tisSettled\x12'\n" +
 	"\x0flagging_members\x18\v \x03(\tR\x0elaggingMembers\x12'\n" +
 	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12!\n" +
-	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\"\xf1\x06\n" +
+	"\fapplied_time\x18\x14 \x01(\x03R\vappliedTime\x12=\n" +
+	"\alog_end\x18\x1e \x01(\v2$.nimbara.replication.v1.ViewPositionR\x06logEnd\"\xf1\x06\n" +
 	"\x17ChangeMembershipRequest\x12G\n" +
 	"\x03add\x18\x01 \x01(\v23.nimbara.replication.v1.ChangeMembershipRequest.AddH\x00R\x03add\x12P\n" +
 	"\x06remove\x18\x02 \x01(\v26.nimbara.replication.v1.ChangeMembershipRequest.RemoveH\x00R\x06remove\x12S\n" +
@@ -2115,10 +2144,11 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\aCutMark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12:\n" +
 	"\x05state\x18\x02 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12\x19\n" +
-	"\bis_exact\x18\x03 \x01(\bR\aisExact\"Y\n" +
+	"\bis_exact\x18\x03 \x01(\bR\aisExact\"\xae\x01\n" +
 	"\x0eTakeCutRequest\x12\"\n" +
 	"\fcoordinators\x18\x01 \x03(\tR\fcoordinators\x12#\n" +
-	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"\xfa\x01\n" +
+	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\x12S\n" +
+	"\x12archived_positions\x18\x03 \x03(\v2$.nimbara.replication.v1.ViewPositionR\x11archivedPositions\"\xfa\x01\n" +
 	"\x0fTakeCutResponse\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12H\n" +
 	"\x05marks\x18\x02 \x03(\v22.nimbara.replication.v1.TakeCutResponse.MarksEntryR\x05marks\x12\x1d\n" +
@@ -2214,53 +2244,56 @@ var file_replicationpb_admin_proto_depIdxs = []int32{
 	34, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
 	35, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
 	2,  // 4: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
-	36, // 5: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	23, // 6: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	24, // 7: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	25, // 8: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	26, // 9: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
-	10, // 10: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
-	37, // 11: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
-	28, // 12: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	29, // 13: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	30, // 14: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	31, // 15: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
-	16, // 16: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
-	37, // 17: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
-	32, // 18: nimbara.replication.v1.TakeCutResponse.marks:type_name -> nimbara.replication.v1.TakeCutResponse.MarksEntry
-	20, // 19: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
-	10, // 20: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
-	22, // 21: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
-	27, // 22: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
-	10, // 23: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
-	15, // 24: nimbara.replication.v1.TakeCutResponse.MarksEntry.value:type_name -> nimbara.replication.v1.MarkCutResponse
-	0,  // 25: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
-	4,  // 26: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
-	6,  // 27: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
-	8,  // 28: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
-	11, // 29: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
-	12, // 30: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
-	14, // 31: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
-	17, // 32: nimbara.replication.v1.CoordinatorAdmin.TakeCut:input_type -> nimbara.replication.v1.TakeCutRequest
-	19, // 33: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
-	12, // 34: nimbara.replication.v1.CutPeer.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
-	14, // 35: nimbara.replication.v1.CutPeer.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
-	1,  // 36: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
-	5,  // 37: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
-	7,  // 38: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
-	9,  // 39: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
-	9,  // 40: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
-	13, // 41: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
-	15, // 42: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
-	18, // 43: nimbara.replication.v1.CoordinatorAdmin.TakeCut:output_type -> nimbara.replication.v1.TakeCutResponse
-	21, // 44: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
-	13, // 45: nimbara.replication.v1.CutPeer.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
-	15, // 46: nimbara.replication.v1.CutPeer.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
-	36, // [36:47] is the sub-list for method output_type
-	25, // [25:36] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	10, // 5: nimbara.replication.v1.ReplicationStatus.archived_positions:type_name -> nimbara.replication.v1.ViewPosition
+	36, // 6: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	10, // 7: nimbara.replication.v1.GroupStatus.log_end:type_name -> nimbara.replication.v1.ViewPosition
+	23, // 8: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	24, // 9: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	25, // 10: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	26, // 11: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	10, // 12: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
+	37, // 13: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
+	28, // 14: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	29, // 15: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	30, // 16: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	31, // 17: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
+	16, // 18: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
+	37, // 19: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
+	10, // 20: nimbara.replication.v1.TakeCutRequest.archived_positions:type_name -> nimbara.replication.v1.ViewPosition
+	32, // 21: nimbara.replication.v1.TakeCutResponse.marks:type_name -> nimbara.replication.v1.TakeCutResponse.MarksEntry
+	20, // 22: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
+	10, // 23: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition
+	22, // 24: nimbara.replication.v1.ReadChangesResponse.changes:type_name -> nimbara.replication.v1.GroupChanges
+	27, // 25: nimbara.replication.v1.ChangeMembershipRequest.SetZones.zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones.ZonesEntry
+	10, // 26: nimbara.replication.v1.SnapshotStep.Hold.positions:type_name -> nimbara.replication.v1.ViewPosition
+	15, // 27: nimbara.replication.v1.TakeCutResponse.MarksEntry.value:type_name -> nimbara.replication.v1.MarkCutResponse
+	0,  // 28: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:input_type -> nimbara.replication.v1.GetReplicationStatusRequest
+	4,  // 29: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:input_type -> nimbara.replication.v1.ChangeMembershipRequest
+	6,  // 30: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:input_type -> nimbara.replication.v1.OverrideRecoveryRequest
+	8,  // 31: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:input_type -> nimbara.replication.v1.DumpGroupRequest
+	11, // 32: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:input_type -> nimbara.replication.v1.SnapshotStep
+	12, // 33: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
+	14, // 34: nimbara.replication.v1.CoordinatorAdmin.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
+	17, // 35: nimbara.replication.v1.CoordinatorAdmin.TakeCut:input_type -> nimbara.replication.v1.TakeCutRequest
+	19, // 36: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:input_type -> nimbara.replication.v1.ReadChangesRequest
+	12, // 37: nimbara.replication.v1.CutPeer.PrepareCut:input_type -> nimbara.replication.v1.PrepareCutRequest
+	14, // 38: nimbara.replication.v1.CutPeer.MarkCut:input_type -> nimbara.replication.v1.MarkCutRequest
+	1,  // 39: nimbara.replication.v1.CoordinatorAdmin.GetReplicationStatus:output_type -> nimbara.replication.v1.ReplicationStatus
+	5,  // 40: nimbara.replication.v1.CoordinatorAdmin.ChangeMembership:output_type -> nimbara.replication.v1.ChangeMembershipResponse
+	7,  // 41: nimbara.replication.v1.CoordinatorAdmin.OverrideRecovery:output_type -> nimbara.replication.v1.OverrideRecoveryResponse
+	9,  // 42: nimbara.replication.v1.CoordinatorAdmin.DumpGroup:output_type -> nimbara.replication.v1.DumpChunk
+	9,  // 43: nimbara.replication.v1.CoordinatorAdmin.SnapshotGroups:output_type -> nimbara.replication.v1.DumpChunk
+	13, // 44: nimbara.replication.v1.CoordinatorAdmin.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
+	15, // 45: nimbara.replication.v1.CoordinatorAdmin.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
+	18, // 46: nimbara.replication.v1.CoordinatorAdmin.TakeCut:output_type -> nimbara.replication.v1.TakeCutResponse
+	21, // 47: nimbara.replication.v1.CoordinatorAdmin.ReadChanges:output_type -> nimbara.replication.v1.ReadChangesResponse
+	13, // 48: nimbara.replication.v1.CutPeer.PrepareCut:output_type -> nimbara.replication.v1.ClockReading
+	15, // 49: nimbara.replication.v1.CutPeer.MarkCut:output_type -> nimbara.replication.v1.MarkCutResponse
+	39, // [39:50] is the sub-list for method output_type
+	28, // [28:39] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_replicationpb_admin_proto_init() }

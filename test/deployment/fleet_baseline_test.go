@@ -18,10 +18,10 @@ func TestFleetLeaseIsNotShortenedUnderALockWithoutABaseline(t *testing.T) {
 	cluster := site.startRevocationCluster("a", "b")
 	cluster.stopCoordinators()
 	cluster.startService("coordinator", "a", cluster.hosts["a"])
-	cluster.binaryDirectory = currentBinaries
 	devtest.WaitUntil(t, func(context.Context) error {
 		return cluster.newCommand("nimbara admin coordinator override-recovery b --accept-data-loss").Run()
 	})
+	cluster.binaryDirectory = currentBinaries
 	requireRefusal(t, cluster.newCommand(shortenLease), "unlock first")
 	cluster.runCommand("nimbara admin set node.offline_timeout=40s --yes")
 	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type faultyBackup struct {
 	blockedAddress atomic.Pointer[string]
 	// fetchDelay is a time.Duration that each call of ReadChanges waits.
 	fetchDelay atomic.Int64
+	// hidesFirstShard removes the marks of group 1 from each cut.
+	hidesFirstShard atomic.Bool
 	// clockLead is a time.Duration by which the coordinators' replies are ahead of the backup's clock.
 	clockLead    atomic.Int64
 	coordinators *router.Router
@@ -71,6 +74,11 @@ func (run *faultyBackup) interceptCall(
 	switch reply := reply.(type) {
 	case *replicationpb.TakeCutResponse:
 		reply.WallTime += run.clockLead.Load()
+		for _, answer := range reply.Marks {
+			answer.Marks = slices.DeleteFunc(answer.Marks, func(mark *replicationpb.CutMark) bool {
+				return run.hidesFirstShard.Load() && mark.Group == 1
+			})
+		}
 	case *controlpb.GatewayList:
 		reply.WallUnixNanos += run.clockLead.Load()
 	}
@@ -169,6 +177,30 @@ func (run *faultyBackup) checkUnreachableLeader() {
 	run.requireRestorablePoint()
 }
 
+func (run *faultyBackup) checkLeaderlessShard() {
+	run.hidesFirstShard.Store(true)
+	run.waitForLog("group shard-0 has no confirmed leader")
+	run.stop()
+	run.start() // The shard's position and time are in the archive.
+	restartedAt := time.Now()
+	options := archive.LoadOptions{AcceptsPartialPoint: true, TemporaryDirectory: run.t.TempDir()}
+	devtest.WaitUntil(run.t, func(ctx context.Context) error {
+		point, err := archive.Load(ctx, run.directory, options)
+		if err != nil {
+			return err
+		}
+		defer point.Close()
+		checkpoint := point.Checkpoint
+		hasShardTime := time.Duration(checkpoint.TimeOffsets[1]).Abs() < time.Hour
+		if archive.GetWallTime(checkpoint).Before(restartedAt) || !slices.Equal(checkpoint.LaggingGroups, []uint32{1}) || !hasShardTime {
+			return fmt.Errorf("the newest point is {%v}, expected one after %s in which group 1 lags", checkpoint, restartedAt)
+		}
+		return nil
+	})
+	run.hidesFirstShard.Store(false)
+	run.requireRestorablePoint()
+}
+
 func (run *faultyBackup) checkSlowRounds() {
 	run.fetchDelay.Store(int64(1900 * time.Millisecond))
 	run.requireBoundedSize()
@@ -243,6 +275,7 @@ func TestContinuousBackupOutlastsFaults(t *testing.T) {
 		{"FlippedBit", (*faultyBackup).checkFlippedBit},
 		{"CoordinatorsClock", (*faultyBackup).checkCoordinatorsClock},
 		{"SupersededCluster", (*faultyBackup).checkSupersededCluster},
+		{"LeaderlessShard", (*faultyBackup).checkLeaderlessShard},
 		{"UnreachableLeader", (*faultyBackup).checkUnreachableLeader},
 		{"SlowRounds", (*faultyBackup).checkSlowRounds},
 	} {

@@ -201,6 +201,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	requireAuditObjects(t, cluster.Cluster, purgedEnd, auditObjectCount)
 	requireAuditsCannotResume(t, cluster.Cluster)
+	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	result := decodeAdminOutput[backup.Reconciliation](t, cluster.Cluster, "reconcile")
 	if result.Segments != auditObjectCount || result.UnrecoverableSegments != purgedEnd {
 		t.Fatalf("reconcile returned %+v, expected %d segments of which %d are unrecoverable",
@@ -234,7 +235,7 @@ func TestRestoreFromOldBackup(t *testing.T) {
 		}
 	}
 
-	// Most listed pieces are now in the trash, and audits of them must pass. Node 0 and
+	// Most listed pieces were in the trash, and audits of them must pass. Node 0 and
 	// the late node have no piece to be audited on until the next uploads.
 	applyAssignments(t, cluster.Cluster, "audit.paused=false")
 	cluster.Run(t, "nimbara", "admin", "ledger", "resume", "--none-paid")
@@ -246,7 +247,6 @@ func TestRestoreFromOldBackup(t *testing.T) {
 	}
 	cluster.requireNoPenalty()
 	waitForLedgerIntervals(t, cluster.Cluster, 1)
-	restoredBefore := sumFilterResults(t, cluster.Cluster, cluster.nodes).RestoredCount
 	applyConfirmedAssignments(t, cluster.Cluster, "gc.paused=false", "gc.trash_retention=0s")
 	// Some of the trashed pieces are replacements of node 0's, which only reconciliation has listed.
 	waitForFilterResults(t, cluster, "the listed pieces to leave the trash", func(sum piecestore.FilterResult) bool {

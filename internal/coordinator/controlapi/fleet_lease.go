@@ -16,7 +16,7 @@ import (
 )
 
 var errFleetLeaseExpired = fmt.Errorf("requests are refused, because too few nodes have been in contact "+
-	"within node.offline_timeout and a restored cluster may have replaced this one: %w", rpcerror.ErrUnavailable)
+	"recently and a restored cluster may have replaced this one: %w", rpcerror.ErrUnavailable)
 
 // termLease is the leader's fleet lease, in the time of its liveness.Tracker. A change of the fleet does not shorten it.
 type termLease struct {
@@ -29,7 +29,7 @@ type termLease struct {
 func (lease *termLease) extendBy(duration time.Duration, values settings.Values, now time.Duration) {
 	if duration > lease.getRemaining(values, now) {
 		lease.isConfirmed = true
-		lease.confirmedAt = now + duration - settings.NodeOfflineTimeout.Get(values)
+		lease.confirmedAt = now + duration - fleet.GetLeaseDuration(values)
 	}
 }
 
@@ -37,7 +37,7 @@ func (lease *termLease) getRemaining(values settings.Values, now time.Duration) 
 	if !lease.isConfirmed {
 		return 0
 	}
-	return max(lease.confirmedAt+settings.NodeOfflineTimeout.Get(values)-now, 0)
+	return max(lease.confirmedAt+fleet.GetLeaseDuration(values)-now, 0)
 }
 
 // fleetLease is this coordinator's copy of the termLease. It stops the answers of coordinators that a restore or an
@@ -54,10 +54,10 @@ type leaseGrant struct {
 	duration    time.Duration
 }
 
-// getExpiry limits grant to the current node.offline_timeout, because an unlock waits only for that long.
+// getExpiry limits grant to the current duration, because a leader of release v0.4.0 may grant more.
 func (lease *fleetLease) getExpiry(grant leaseGrant) time.Time {
 	view, _ := lease.fleet.GetView()
-	return grant.requestedAt.Add(min(grant.duration, settings.NodeOfflineTimeout.Get(view.Settings)))
+	return grant.requestedAt.Add(min(grant.duration, fleet.GetLeaseDuration(view.Settings)))
 }
 
 // recordGrant must not be called concurrently.

@@ -36,7 +36,7 @@ const (
 func (server *Server) runOrderProbes(ctx context.Context) {
 	for {
 		view, _ := server.replica.state.GetView()
-		timeout := settings.NodeOfflineTimeout.Get(view.Settings)
+		timeout := fleet.GetLeaseDuration(view.Settings)
 		if poll.SleepFor(ctx, min(timeout, maxStaleness)/10) != nil {
 			return
 		}
@@ -49,7 +49,7 @@ func (server *Server) runOrderProbes(ctx context.Context) {
 }
 
 func (server *Server) isLeaseLow(values settings.Values) bool {
-	timeout := settings.NodeOfflineTimeout.Get(values)
+	timeout := fleet.GetLeaseDuration(values)
 	minRemaining := timeout / 2 // A follower probes only if the leader's probes have failed.
 	if server.replica.group.CheckLeader() == nil {
 		minRemaining = timeout * 2 / 3
@@ -58,7 +58,7 @@ func (server *Server) isLeaseLow(values settings.Values) bool {
 }
 
 func getProbeTimeout(values settings.Values) time.Duration {
-	return settings.NodeOfflineTimeout.Get(values) / 3
+	return fleet.GetLeaseDuration(values) / 3
 }
 
 // listProbeCandidates returns the reachable nodes of leaseFleet. The only coordinator of a cluster may be a disk image from
@@ -77,7 +77,7 @@ func (server *Server) listProbeCandidates(view fleet.View, leaseFleet fleet.Leas
 		return nil
 	}
 	term.withTracker(func(tracker *liveness.Tracker, now time.Duration) {
-		minContactAt := now - settings.NodeOfflineTimeout.Get(view.Settings)
+		minContactAt := now - fleet.GetLeaseDuration(view.Settings)
 		nodes = slices.DeleteFunc(nodes, func(node *fleet.Node) bool {
 			status := tracker.GetNodeStatus(node.Alias)
 			return !status.HasHeartbeat || status.LastContactAt < minContactAt

@@ -2,9 +2,19 @@ package fleet
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
+
+// MaxLeaseDuration is five of the longest heartbeat intervals. An unlock waits for it, because it cannot know the settings of a lost history.
+const MaxLeaseDuration = 30 * time.Second
+
+// GetLeaseDuration returns the time for which a node's contact counts for the fleet lease.
+func GetLeaseDuration(values settings.Values) time.Duration {
+	return min(settings.NodeOfflineTimeout.Get(values), MaxLeaseDuration)
+}
 
 // GetLeaseQuorum returns how many of nodeCount nodes must follow a cluster for it to answer customers:
 // a quarter, and at least as many as a download needs, or a majority of a smaller fleet.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	pb "github.com/nimbara/nimbara/proto/securitypb"
@@ -114,13 +115,13 @@ func (client *Client) waitForOldFleetLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	leaseDuration := settings.NodeOfflineTimeout.Get(values)
+	// The lease of release v0.4.0 lasts for all of node.offline_timeout.
+	leaseDuration := max(fleet.MaxLeaseDuration, settings.NodeOfflineTimeout.Get(values))
 	for _, baseline := range list.FleetBaseline.ListFleets() {
 		leaseDuration = max(leaseDuration, time.Duration(baseline.GetOfflineTimeout()))
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < leaseDuration {
-		return fmt.Errorf("old coordinators may accept writes for %s (%s): repeat the command with a longer --timeout",
-			leaseDuration, settings.NodeOfflineTimeout.GetName())
+		return fmt.Errorf("old coordinators may accept writes for %s: repeat the command with a longer --timeout", leaseDuration)
 	}
 	return poll.SleepFor(ctx, leaseDuration)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
@@ -21,9 +20,8 @@ func (status *Status) addNodeContactAlerts(nodes *adminpb.ListNodesResponse, inc
 	}
 	if nodes.IsFleetLeaseExpired {
 		status.addCriticalAlert("fleet_lease_expired",
-			"customers are refused, because too few nodes have been in contact within %s; nodes that joined since do not count. "+
-				`If the others are lost for good, and no later restore has replaced these coordinators, retire them and run "nimbara admin access recount-fleet"`,
-			settings.NodeOfflineTimeout.GetName())
+			"customers are refused, because too few nodes have been in contact recently; nodes that joined since do not count. "+
+				`If the others are lost for good, and no later restore has replaced these coordinators, retire them and run "nimbara admin access recount-fleet"`)
 	}
 }
 

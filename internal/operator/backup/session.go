@@ -175,7 +175,8 @@ func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, er
 func (current *session) addCheckpoint(ctx context.Context) (failure, archiveError error) {
 	cluster := current.cluster.Load()
 	incarnation := current.Coordinators.GetIncarnation()
-	cut := current.cutter.TakeCut(ctx, cluster.connections, cluster.listCutters(current.failedRoundCount), current.callTimeout)
+	cut := current.cutter.TakeCut(ctx, cluster.connections, cluster.listCutters(current.failedRoundCount), current.callTimeout,
+		current.listArchivedPositions()...)
 	if err := current.checkIncarnation(incarnation, cut); err != nil {
 		return err, nil
 	}
@@ -212,6 +213,16 @@ func (current *session) addCheckpoint(ctx context.Context) (failure, archiveErro
 		current.recordPoint(checkpoint)
 	}
 	return failure, nil
+}
+
+// listArchivedPositions lets a recovery override compare its replicas with the archive. No group needs one after a complete round.
+func (current *session) listArchivedPositions() (positions []*replicationpb.ViewPosition) {
+	for _, group := range current.groups {
+		if !current.hasCaughtUp && group.dump.Offset != 0 && group.position != nil {
+			positions = append(positions, proto.CloneOf(group.position))
+		}
+	}
+	return positions
 }
 
 // checkIncarnation returns nil if cut is of incarnation, which the router had before it, and the archive has no later history.

@@ -40,6 +40,11 @@ func (n *Node) GetGroupStatus(id ids.GroupID) *pb.GroupStatus {
 		IsSettled:      leader != "" && g.isAsIntended(configuration) && len(g.listSubstitutions()) == 0,
 	}
 	status.Voters, status.Learners = listMembers(configuration)
+	if g.replicaID != 0 && g.applied != nil {
+		status.LogEnd = &pb.ViewPosition{
+			Group: uint32(id), ClusterId: g.applied.ClusterId, RecoveryEpoch: g.applied.Configuration.GetEpoch(), Index: g.log.getLast().index,
+		}
+	}
 	if g.role == raft.StateLeader {
 		status.LaggingMembers = g.listLaggingMembers()
 	}

@@ -5,18 +5,17 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// leaseBucketCount is the resolution of the lease, which is rounded down by at most node.offline_timeout divided by it.
+// leaseBucketCount is the resolution of the lease, which is rounded down by at most its duration divided by it.
 const leaseBucketCount = 256
 
 // GetFleetLease returns the time after now for which the cluster may answer customers.
 //
-// The lease ends node.offline_timeout after fleet.GetLeaseQuorum nodes of leaseFleet last followed the cluster. The
+// The lease ends fleet.GetLeaseDuration after fleet.GetLeaseQuorum nodes of leaseFleet last followed the cluster. The
 // others may have moved to a restored cluster, whose unlock waits for that long.
 func (tracker *Tracker) GetFleetLease(view fleet.View, leaseFleet fleet.LeaseFleet, now time.Duration) time.Duration {
-	timeout := settings.NodeOfflineTimeout.Get(view.Settings)
+	timeout := fleet.GetLeaseDuration(view.Settings)
 	if leaseFleet.NodeCount == 0 {
 		return timeout
 	}

@@ -92,6 +92,17 @@ func TestCountOfALostHistoryIsNotSavedInThisOne(t *testing.T) {
 	}
 }
 
+func TestNoOfflineTimeoutExtendsTheLeaseBeyondTheWaitOfAnUnlock(t *testing.T) {
+	view := fleet.View{Nodes: new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1}})}
+	var tracker Tracker
+	tracker.RecordHeartbeat(Heartbeat{Alias: 1}, view.Settings, 0)
+	var err error
+	view.Settings, err = view.Settings.WithOverrides(map[string]string{"node.offline_timeout": "10m"})
+	if actual := tracker.GetFleetLease(view, fleet.NewLeaseFleet(view.Nodes), fleet.MaxLeaseDuration); actual != 0 || err != nil {
+		t.Errorf("the lease is %s (%v) after %s without a heartbeat, expected 0s", actual, err, fleet.MaxLeaseDuration)
+	}
+}
+
 func BenchmarkGetFleetLease(b *testing.B) {
 	var tracker Tracker
 	var view fleet.View

@@ -43,6 +43,9 @@ type modelBackup struct {
 	clockError time.Duration
 	// omitsIncarnation gives the checkpoints of release v0.4.0.
 	omitsIncarnation bool
+	// laggingGroups makes the points partial.
+	laggingGroups       []uint32
+	acceptsPartialPoint bool
 
 	clusterID, incarnation, epoch uint64
 
@@ -120,8 +123,9 @@ func (model *modelBackup) addPoint() time.Time {
 	pointTime := model.now.Add(model.clockError)
 	model.points[pointTime] = rows
 	checkpoint := &backuppb.Checkpoint{
-		ClusterId: model.clusterID, WallTime: pointTime.UnixNano(), ControlTime: model.now.UnixNano(), IsRestorePoint: true,
-		ChainStarts: model.chainStarts[:], Indexes: model.indexes[:],
+		ClusterId: model.clusterID, WallTime: pointTime.UnixNano(), ControlTime: model.now.UnixNano(), IsRestorePoint: model.laggingGroups == nil,
+		LaggingGroups: model.laggingGroups,
+		ChainStarts:   model.chainStarts[:], Indexes: model.indexes[:],
 		RecoveryEpochs: slices.Repeat([]uint64{model.epoch}, testGroupCount), TimeOffsets: make([]int64, testGroupCount),
 	}
 	if !model.omitsIncarnation {
@@ -147,7 +151,7 @@ func (model *modelBackup) crash() {
 // loadPoint fails the test if the loaded rows are not those of the point that Load names.
 func (model *modelBackup) loadPoint(until time.Time) (pointTime time.Time, warnings []string, err error) {
 	model.t.Helper()
-	point, err := Load(model.t.Context(), model.directory, LoadOptions{Until: until, TemporaryDirectory: model.directory})
+	point, err := Load(model.t.Context(), model.directory, LoadOptions{Until: until, AcceptsPartialPoint: model.acceptsPartialPoint, TemporaryDirectory: model.directory})
 	if err != nil {
 		return time.Time{}, nil, err
 	}

@@ -67,7 +67,8 @@ The command needs the cluster's secrets, because a coordinator without a quorum 
 		"directory of "+clustersetup.AuthorityFileName+" (default: the parent of the admin bundle)")
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*acceptsDataLoss {
-			return "", errors.New("an override can lose acknowledged writes; confirm it with --accept-data-loss")
+			report, _ := fetchClusterReport(ctx, run.Router) // The refusal needs no report.
+			return "", errors.New(report.describeNewerBackup() + "an override can lose acknowledged writes; confirm it with --accept-data-loss")
 		}
 		authorities, err := loadAuthorities(*secretsDirectory, run.AuthorityPEM)
 		if err != nil {
@@ -108,6 +109,9 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authoriti
 		return "", err
 	}
 	confirmation := "Every group has a leader again.\n"
+	if warning := current.describeNewerBackup(); warning != "" {
+		confirmation += "Warning: " + warning + "to restore it now, add --until with the time of this override.\n"
+	}
 	// Epochs and incarnations come from one sequence, so the groups and the fleet prefer the same history.
 	controlEpoch := max(run.Router.GetIncarnation(), current.getHighestEpoch()).GetNext(time.Now())
 	controlGroup := current.groups[ids.ControlGroup]

@@ -1,0 +1,39 @@
+package archive
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+func TestPartialPointIsNamedAndRestoredOnlyOnRequest(t *testing.T) {
+	const laggingGroup = 2
+	model := newModelBackup(t)
+	wholeTime := model.addPoint()
+	model.laggingGroups = []uint32{laggingGroup}
+	// This dump has a row that the stream never receives, so no partial point may start from it.
+	model.writeRow(laggingGroup, "unfetched", "value")
+	model.addDump(laggingGroup)
+	model.unfetchedRows[laggingGroup] = nil
+	model.indexes[laggingGroup]--
+	delete(model.rows[laggingGroup], "unfetched")
+
+	var partialTime time.Time
+	for !partialTime.After(wholeTime.Add(MaxPointInterval + testPointInterval)) {
+		model.writeRow(1, "later", model.now.String())
+		partialTime = model.addPoint()
+		listing, err := List(model.directory)
+		testcheck.RequireNoError(t, err)
+		for _, warnings := range [][]string{model.requirePoint(time.Time{}, wholeTime), listing.Warnings} {
+			isNamed := slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, "except for shard-1") })
+			if expected := partialTime.Sub(wholeTime) > MaxPointInterval; isNamed != expected {
+				t.Errorf("the warnings are %q after %s, expected the shard in them to be %t", warnings, partialTime.Sub(wholeTime), expected)
+			}
+		}
+	}
+	model.acceptsPartialPoint = true
+	model.requirePoint(time.Time{}, partialTime)
+}
