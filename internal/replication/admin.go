@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/peerauth"
+	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -23,9 +25,12 @@ type adminServer struct {
 }
 
 func (s adminServer) GetReplicationStatus(
-	context.Context, *pb.GetReplicationStatusRequest,
+	ctx context.Context, request *pb.GetReplicationStatusRequest,
 ) (*pb.ReplicationStatus, error) {
 	h := s.host
+	if positions := request.GetArchivedPositions(); len(positions) > 0 && peerauth.GetPeer(ctx).Role == pki.RoleAdmin {
+		h.changes.archivedPositions.Store(&positions)
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	membership := h.node.GetMembership()

@@ -197,14 +197,11 @@ func runCalls(calls map[string]*cutCall, step func(name string, call *cutCall) e
 // keyed by name, and has connections with the admin role. It returns within cutTimeoutFactor times timeout.
 func (cutter *Cutter) TakeCut(
 	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterNames []string, timeout time.Duration,
-	archivedPositions ...*pb.ViewPosition,
 ) Cut {
 	ctx, cancel := context.WithTimeout(ctx, cutTimeoutFactor*timeout)
 	defer cancel()
 	cut := Cut{Marks: make([]*pb.CutMark, cutter.groupCount), Leaders: make([]string, cutter.groupCount)}
-	response, err := requestCut(ctx, coordinators, cutterNames, &pb.TakeCutRequest{
-		Coordinators: slices.Sorted(maps.Keys(coordinators)), TimeoutNanos: int64(timeout), ArchivedPositions: archivedPositions,
-	})
+	response, err := requestCut(ctx, coordinators, cutterNames, timeout)
 	if status.Code(err) == codes.Unimplemented {
 		clients := map[string]pb.CutPeerClient{}
 		for name, connection := range coordinators {
@@ -234,7 +231,7 @@ func (cutter *Cutter) TakeCut(
 // requestCut returns the first result. After each timeout without one it also asks the next of cutterNames, so a frozen
 // coordinator costs one timeout, and a slow one loses no progress.
 func requestCut(
-	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterNames []string, request *pb.TakeCutRequest,
+	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterNames []string, timeout time.Duration,
 ) (*pb.TakeCutResponse, error) {
 	if len(cutterNames) == 0 {
 		return nil, errors.New("no coordinator is reachable")
@@ -248,6 +245,7 @@ func requestCut(
 		err      error
 	}
 	results := make(chan callResult, len(cutterNames))
+	request := &pb.TakeCutRequest{Coordinators: slices.Sorted(maps.Keys(coordinators)), TimeoutNanos: int64(timeout)}
 	for index := 0; ; index++ {
 		if index < len(cutterNames) {
 			calls.Go(func() {
@@ -261,7 +259,7 @@ func requestCut(
 		select {
 		case result := <-results:
 			return result.response, result.err
-		case <-time.After(time.Duration(request.TimeoutNanos)):
+		case <-time.After(timeout):
 		}
 	}
 }

@@ -89,9 +89,6 @@ type cutPeerServer struct {
 
 func (server adminServer) TakeCut(ctx context.Context, request *pb.TakeCutRequest) (*pb.TakeCutResponse, error) {
 	host := server.host
-	if positions := request.ArchivedPositions; len(positions) > 0 && len(positions) <= len(host.groups) {
-		host.changes.archivedPositions.Store(&positions)
-	}
 	control := host.groups[ids.ControlGroup]
 	if version := control.GetFeatureVersion(); version < feature.Version5 || host.config.GetPeerConnection == nil {
 		return nil, status.Errorf(codes.Unimplemented, "the feature version is %d, and TakeCut needs %d", version, feature.Version5)

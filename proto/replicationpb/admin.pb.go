@@ -22,9 +22,12 @@ const (
 )
 
 type GetReplicationStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries up to which a continuous backup has the groups. It states them while it adds no restore points, and in this
+	// call because that needs no quorum. They are ignored unless the caller has the admin role.
+	ArchivedPositions []*ViewPosition `protobuf:"bytes,1,rep,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetReplicationStatusRequest) Reset() {
@@ -57,6 +60,13 @@ func (*GetReplicationStatusRequest) Descriptor() ([]byte, []int) {
 	return file_replicationpb_admin_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetReplicationStatusRequest) GetArchivedPositions() []*ViewPosition {
+	if x != nil {
+		return x.ArchivedPositions
+	}
+	return nil
+}
+
 type ReplicationStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -74,7 +84,7 @@ type ReplicationStatus struct {
 	HighestEpoch uint64 `protobuf:"varint,8,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// Ordered by name. Empty while the members are unknown.
 	Zones []*ZoneStatus `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
-	// The last TakeCutRequest.archived_positions that was not empty.
+	// The last GetReplicationStatusRequest.archived_positions that was not empty.
 	ArchivedPositions []*ViewPosition `protobuf:"bytes,30,rep,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1301,11 +1311,9 @@ type TakeCutRequest struct {
 	// The coordinators whose groups are marked.
 	Coordinators []string `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// Bounds each step.
-	TimeoutNanos int64 `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
-	// The entries up to which the backup has the groups. It states them while it adds no restore points.
-	ArchivedPositions []*ViewPosition `protobuf:"bytes,3,rep,name=archived_positions,json=archivedPositions,proto3" json:"archived_positions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	TimeoutNanos  int64 `protobuf:"varint,2,opt,name=timeout_nanos,json=timeoutNanos,proto3" json:"timeout_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TakeCutRequest) Reset() {
@@ -1350,13 +1358,6 @@ func (x *TakeCutRequest) GetTimeoutNanos() int64 {
 		return x.TimeoutNanos
 	}
 	return 0
-}
-
-func (x *TakeCutRequest) GetArchivedPositions() []*ViewPosition {
-	if x != nil {
-		return x.ArchivedPositions
-	}
-	return nil
 }
 
 type TakeCutResponse struct {
@@ -2025,8 +2026,9 @@ var File_replicationpb_admin_proto protoreflect.FileDescriptor
 
 const file_replicationpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\x1a\x1freplicationpb/replication.proto\"\x1d\n" +
-	"\x1bGetReplicationStatusRequest\"\xb5\x04\n" +
+	"\x19replicationpb/admin.proto\x12\x16nimbara.replication.v1\x1a\x1breplicationpb/fitness.proto\x1a\x1freplicationpb/replication.proto\"r\n" +
+	"\x1bGetReplicationStatusRequest\x12S\n" +
+	"\x12archived_positions\x18\x01 \x03(\v2$.nimbara.replication.v1.ViewPositionR\x11archivedPositions\"\xb5\x04\n" +
 	"\x11ReplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12B\n" +
 	"\n" +
@@ -2144,11 +2146,10 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\aCutMark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12:\n" +
 	"\x05state\x18\x02 \x01(\v2$.nimbara.replication.v1.AppliedStateR\x05state\x12\x19\n" +
-	"\bis_exact\x18\x03 \x01(\bR\aisExact\"\xae\x01\n" +
+	"\bis_exact\x18\x03 \x01(\bR\aisExact\"Y\n" +
 	"\x0eTakeCutRequest\x12\"\n" +
 	"\fcoordinators\x18\x01 \x03(\tR\fcoordinators\x12#\n" +
-	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\x12S\n" +
-	"\x12archived_positions\x18\x03 \x03(\v2$.nimbara.replication.v1.ViewPositionR\x11archivedPositions\"\xfa\x01\n" +
+	"\rtimeout_nanos\x18\x02 \x01(\x03R\ftimeoutNanos\"\xfa\x01\n" +
 	"\x0fTakeCutResponse\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12H\n" +
 	"\x05marks\x18\x02 \x03(\v22.nimbara.replication.v1.TakeCutResponse.MarksEntryR\x05marks\x12\x1d\n" +
@@ -2239,27 +2240,27 @@ var file_replicationpb_admin_proto_goTypes = []any{
 	(*AppliedState)(nil),                     // 37: nimbara.replication.v1.AppliedState
 }
 var file_replicationpb_admin_proto_depIdxs = []int32{
-	33, // 0: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
-	3,  // 1: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
-	34, // 2: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
-	35, // 3: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
-	2,  // 4: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
-	10, // 5: nimbara.replication.v1.ReplicationStatus.archived_positions:type_name -> nimbara.replication.v1.ViewPosition
-	36, // 6: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
-	10, // 7: nimbara.replication.v1.GroupStatus.log_end:type_name -> nimbara.replication.v1.ViewPosition
-	23, // 8: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
-	24, // 9: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
-	25, // 10: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
-	26, // 11: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
-	10, // 12: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
-	37, // 13: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
-	28, // 14: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
-	29, // 15: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
-	30, // 16: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
-	31, // 17: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
-	16, // 18: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
-	37, // 19: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
-	10, // 20: nimbara.replication.v1.TakeCutRequest.archived_positions:type_name -> nimbara.replication.v1.ViewPosition
+	10, // 0: nimbara.replication.v1.GetReplicationStatusRequest.archived_positions:type_name -> nimbara.replication.v1.ViewPosition
+	33, // 1: nimbara.replication.v1.ReplicationStatus.membership:type_name -> nimbara.replication.v1.Membership
+	3,  // 2: nimbara.replication.v1.ReplicationStatus.groups:type_name -> nimbara.replication.v1.GroupStatus
+	34, // 3: nimbara.replication.v1.ReplicationStatus.fitness:type_name -> nimbara.replication.v1.FitnessState
+	35, // 4: nimbara.replication.v1.ReplicationStatus.problems:type_name -> nimbara.replication.v1.Problem
+	2,  // 5: nimbara.replication.v1.ReplicationStatus.zones:type_name -> nimbara.replication.v1.ZoneStatus
+	10, // 6: nimbara.replication.v1.ReplicationStatus.archived_positions:type_name -> nimbara.replication.v1.ViewPosition
+	36, // 7: nimbara.replication.v1.GroupStatus.state:type_name -> nimbara.replication.v1.ReplicaState
+	10, // 8: nimbara.replication.v1.GroupStatus.log_end:type_name -> nimbara.replication.v1.ViewPosition
+	23, // 9: nimbara.replication.v1.ChangeMembershipRequest.add:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Add
+	24, // 10: nimbara.replication.v1.ChangeMembershipRequest.remove:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Remove
+	25, // 11: nimbara.replication.v1.ChangeMembershipRequest.replace:type_name -> nimbara.replication.v1.ChangeMembershipRequest.Replace
+	26, // 12: nimbara.replication.v1.ChangeMembershipRequest.set_zones:type_name -> nimbara.replication.v1.ChangeMembershipRequest.SetZones
+	10, // 13: nimbara.replication.v1.DumpChunk.positions:type_name -> nimbara.replication.v1.ViewPosition
+	37, // 14: nimbara.replication.v1.DumpChunk.states:type_name -> nimbara.replication.v1.AppliedState
+	28, // 15: nimbara.replication.v1.SnapshotStep.select:type_name -> nimbara.replication.v1.SnapshotStep.Select
+	29, // 16: nimbara.replication.v1.SnapshotStep.pause:type_name -> nimbara.replication.v1.SnapshotStep.Pause
+	30, // 17: nimbara.replication.v1.SnapshotStep.resume:type_name -> nimbara.replication.v1.SnapshotStep.Resume
+	31, // 18: nimbara.replication.v1.SnapshotStep.hold:type_name -> nimbara.replication.v1.SnapshotStep.Hold
+	16, // 19: nimbara.replication.v1.MarkCutResponse.marks:type_name -> nimbara.replication.v1.CutMark
+	37, // 20: nimbara.replication.v1.CutMark.state:type_name -> nimbara.replication.v1.AppliedState
 	32, // 21: nimbara.replication.v1.TakeCutResponse.marks:type_name -> nimbara.replication.v1.TakeCutResponse.MarksEntry
 	20, // 22: nimbara.replication.v1.ReadChangesRequest.ranges:type_name -> nimbara.replication.v1.ChangeRange
 	10, // 23: nimbara.replication.v1.ChangeRange.after:type_name -> nimbara.replication.v1.ViewPosition

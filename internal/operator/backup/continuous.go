@@ -23,6 +23,7 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/backup/archive"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/backuppb"
+	"github.com/nimbara/nimbara/proto/replicationpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
@@ -67,8 +68,10 @@ type continuousBackup struct {
 	trashRetention atomic.Int64
 	// unreportedPoint has the newest restore point that the cluster has yet to learn of.
 	unreportedPoint chan *backuppb.Checkpoint
-	lock            *os.File
-	foundDamage     chan archive.Damage
+	// archivedPositions has those of the groups while the rounds fail.
+	archivedPositions atomic.Pointer[[]*replicationpb.ViewPosition]
+	lock              *os.File
+	foundDamage       chan archive.Damage
 	// awaitsConsistentCut is set by a lack of space. The archive then ends at its last restore point, and nothing is
 	// appended until the cluster can give another.
 	awaitsConsistentCut bool
@@ -123,6 +126,7 @@ func RunContinuous(ctx context.Context, options ContinuousOptions) error {
 	defer cancel()
 	tasks.Go(func() { poll.RunNowAndAtEachTick(ctx, topologyInterval, func() { backup.pollCoordinators(ctx) }) })
 	tasks.Go(func() { poll.RunNowAndAtEachTick(ctx, settingsInterval, func() { backup.fetchTrashRetention(ctx) }) })
+	tasks.Go(func() { poll.RunAtEachTick(ctx, topologyInterval, func() { backup.reportPositions(ctx) }) })
 	tasks.Go(func() { backup.reportPoints(ctx) })
 	tasks.Go(func() { backup.verifyArchive(ctx) })
 	for backup.cluster.Load() == nil && ctx.Err() == nil {
@@ -266,6 +270,24 @@ func (backup *continuousBackup) reportPoints(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// reportPositions lets a recovery override compare the remaining replicas with the archive.
+func (backup *continuousBackup) reportPositions(ctx context.Context) {
+	positions := backup.archivedPositions.Load()
+	if positions == nil || len(*positions) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, minCallTimeout)
+	defer cancel()
+	request := &replicationpb.GetReplicationStatusRequest{ArchivedPositions: *positions}
+	var calls sync.WaitGroup
+	for _, connection := range backup.cluster.Load().connections {
+		calls.Go(func() {
+			_, _ = replicationpb.NewCoordinatorAdminClient(connection).GetReplicationStatus(ctx, request) // The next tick repeats it.
+		})
+	}
+	calls.Wait()
 }
 
 // logFailure logs only a failure that has kept the backup from its target.

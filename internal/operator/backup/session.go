@@ -162,6 +162,7 @@ func (current *session) inspectArchive() error {
 func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, err error) {
 	startedAt := time.Now()
 	failure, err := current.addCheckpoint(ctx)
+	current.archivedPositions.Store(new(current.listArchivedPositions()))
 	if err != nil || failure == nil {
 		return startedAt.Add(roundInterval), err
 	}
@@ -175,8 +176,7 @@ func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, er
 func (current *session) addCheckpoint(ctx context.Context) (failure, archiveError error) {
 	cluster := current.cluster.Load()
 	incarnation := current.Coordinators.GetIncarnation()
-	cut := current.cutter.TakeCut(ctx, cluster.connections, cluster.listCutters(current.failedRoundCount), current.callTimeout,
-		current.listArchivedPositions()...)
+	cut := current.cutter.TakeCut(ctx, cluster.connections, cluster.listCutters(current.failedRoundCount), current.callTimeout)
 	if err := current.checkIncarnation(incarnation, cut); err != nil {
 		return err, nil
 	}
@@ -215,7 +215,7 @@ func (current *session) addCheckpoint(ctx context.Context) (failure, archiveErro
 	return failure, nil
 }
 
-// listArchivedPositions lets a recovery override compare its replicas with the archive. No group needs one after a complete round.
+// listArchivedPositions returns none after a complete round.
 func (current *session) listArchivedPositions() (positions []*replicationpb.ViewPosition) {
 	for _, group := range current.groups {
 		if !current.hasCaughtUp && group.dump.Offset != 0 && group.position != nil {
