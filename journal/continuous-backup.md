@@ -65,7 +65,7 @@ At first the backup itself chose the instant, so the window was its own round tr
 The delay was also only probable: a proposal slept before it was queued, and the controller needed six failed rounds. Now the host holds proposals under the node's mutex, and an inexact cut is repeated at once with
 a delay until its marks are confirmed, which fails only if a leader changes.
 
-A group without a leader stops all restore points. It cannot be proved to commit nothing. The other groups are still fetched meanwhile, so their buffers do not overflow.
+A group without a leader stops all whole restore points. It cannot be proved to commit nothing. The other groups are still fetched meanwhile, which gives [partial points](bugs/K5-leaderless-shard-stops-restore-points.md).
 
 ## The archive
 
