@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -150,6 +151,60 @@ func (spool *hungSpool) AddEntry(blocks [][]byte) (*spillfile.Entry, error) {
 func (spool *hungSpool) ReadEntry(*spillfile.Entry, [][]byte) error {
 	<-spool.t.Context().Done()
 	return spool.t.Context().Err()
+}
+
+func TestUrgentRepairContinuesWhileTheSpoolHangs(t *testing.T) {
+	const segmentCount, initialHealth, urgentThreshold = 6, 30, 41
+	for name, maxEntryCount := range map[string]int{"first write": 0, "later write": 10, "reads": math.MaxInt} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+				cluster.spool = &hungSpool{Spool: spillfile.NewSpool(t.TempDir(), 1<<30), t: t, maxEntryCount: maxEntryCount}
+				// A job does not fit beside the pieces of one write to the spool.
+				cluster.workerMemoryBudget = 7 * largeSize / 2
+				cluster.addSegments(segmentCount, largeSize, ids.MinimumCommitPieces)
+				cluster.setRangeFacts(initialHealth+1, ids.MinimumCommitPieces, fleet.Offline)
+				cluster.setBehavior(ids.MinimumCommitPieces+1, slowTargetNodeCount, piecetest.Frozen)
+				cluster.startWorker()
+				time.Sleep(15 * time.Second)
+				cluster.setBehavior(ids.MinimumCommitPieces+1, slowTargetNodeCount, piecetest.Honest)
+				time.Sleep(time.Minute)
+				cluster.checkLowestHealth(urgentThreshold)
+			})
+		})
+	}
+}
+
+// pausedSpool blocks every read until resumed is closed.
+type pausedSpool struct {
+	*spillfile.Spool
+	resumed chan struct{}
+}
+
+func (spool pausedSpool) ReadEntry(entry *spillfile.Entry, blocks [][]byte) error {
+	<-spool.resumed
+	return spool.Spool.ReadEntry(entry, blocks)
+}
+
+func TestHungSpoolReadsDropNoPieceOfAnUnrecoverableSegment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		spool := pausedSpool{Spool: spillfile.NewSpool(t.TempDir(), 1<<30), resumed: make(chan struct{})}
+		cluster.spool = spool
+		cluster.workerMemoryBudget = 7 * largeSize / 2
+		cluster.addSegments(4, largeSize, ids.MinimumCommitPieces)
+		cluster.setBehavior(ids.MinimumCommitPieces+1, slowTargetNodeCount, piecetest.Frozen)
+		cluster.startWorker()
+		time.Sleep(6 * time.Second)
+		cluster.setFacts(7, fleet.Offline)
+		time.Sleep(time.Second)
+		cluster.setBehavior(ids.MinimumCommitPieces+1, slowTargetNodeCount, piecetest.Honest)
+		time.Sleep(time.Minute)
+		if lowestHealth := slices.Min(cluster.listHealths()); lowestHealth >= ids.RequiredPieces {
+			t.Errorf("the lowest health is %d, expected a segment that depends on the spool", lowestHealth)
+		}
+		close(spool.resumed)
+		time.Sleep(time.Minute)
+		cluster.checkLowestHealth(ids.MinimumCommitPieces)
+	})
 }
 
 func TestFullOrFailingSpoolDoesNotBlockALowerHealth(t *testing.T) {

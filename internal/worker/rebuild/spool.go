@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	spoolBatchDivisor = 16
 	// spoolTimeout is the time without a written piece, or the duration of a read, from which the spool counts as failing.
 	spoolTimeout = 5 * time.Second
+	// hungReadAge is the time without a finished read from which the spooled pieces are rebuilt instead of awaited.
+	hungReadAge = 2 * spoolTimeout
 	// maxSpoolReaders bounds the memory that reads from a hung disk hold.
 	maxSpoolReaders = 8
 	// dropInterval is the time that a job waits before pieces are dropped for it, and the time between two such drops.
@@ -34,7 +37,11 @@ const (
 	spoolProblemLifetime = 5 * time.Minute
 )
 
-var errTooManyPendingPieces = errors.New("the index of the pending pieces fills memory_budget")
+var (
+	errTooManyPendingPieces = errors.New("the index of the pending pieces fills memory_budget")
+	errSpoolWriteHangs      = fmt.Errorf("a write to the spool has taken over %s", spoolTimeout)
+	errSpoolReadHangs       = fmt.Errorf("a read from the spool has taken over %s", spoolTimeout)
+)
 
 // Spool has the methods of *spillfile.Spool.
 type Spool interface {
@@ -47,17 +54,68 @@ type Spool interface {
 
 type spoolState struct {
 	readers *semaphore.Weighted
+	// readerCount goroutines wait for the disk. readProgressAt is when the first began, or when one last read a piece.
+	readerCount    atomic.Int32
+	readProgressAt atomic.Pointer[time.Time]
 	// residentTasks includes each task that has a piece with memoryWaiting that is not being spooled.
 	residentTasks map[*segmentTask]struct{}
-	// isWriting is set while a goroutine writes pieces. That sets progressAt after each.
-	isWriting  bool
-	progressAt atomic.Pointer[time.Time]
+	// write is nil unless a goroutine writes pieces.
+	write *spoolWrite
 	// writeError is the result of the last such goroutine, which ended at writtenAt.
 	writeError error
 	writtenAt  time.Time
 	droppedAt  time.Time
 	problem    atomic.Pointer[spoolProblem]
 	loggedAt   time.Time
+}
+
+func (spool *spoolState) areReadsHung(now time.Time) bool {
+	progressAt := spool.readProgressAt.Load()
+	return spool.readerCount.Load() > 0 && progressAt != nil && now.Sub(*progressAt) >= hungReadAge
+}
+
+// spoolWrite is the pieces that one goroutine moves to the spool, in order. It is safe for concurrent use.
+type spoolWrite struct {
+	mutex sync.Mutex
+	// The first len(entries) of pieces have been written, and the goroutine references only the next.
+	pieces     []*piece
+	entries    []*spillfile.Entry
+	progressAt time.Time
+}
+
+// writePieces returns when every piece has an entry, or at the first error. current is the first piece.
+func (write *spoolWrite) writePieces(spool Spool, current *piece) error {
+	for current != nil {
+		entry, err := spool.AddEntry(listBlockBytes(current.blocks))
+		if err != nil {
+			return err
+		}
+		write.mutex.Lock()
+		write.entries = append(write.entries, entry)
+		write.progressAt = time.Now()
+		current = nil
+		if len(write.entries) < len(write.pieces) {
+			current = write.pieces[len(write.entries)]
+		}
+		write.mutex.Unlock()
+	}
+	return nil
+}
+
+// withdrawIfHung removes and returns all pieces but the one being written, if that has taken spoolTimeout. The first of
+// them have entries.
+func (write *spoolWrite) withdrawIfHung(now time.Time) (pieces []*piece, entries []*spillfile.Entry, isHung bool) {
+	write.mutex.Lock()
+	defer write.mutex.Unlock()
+	index := len(write.entries)
+	if index == len(write.pieces) || now.Sub(write.progressAt) < spoolTimeout {
+		return nil, nil, false
+	}
+	pieces = slices.Concat(write.pieces[:index], write.pieces[index+1:])
+	entries = write.entries
+	write.pieces = []*piece{write.pieces[index]}
+	write.entries = nil
+	return pieces, entries, true
 }
 
 type spoolProblem struct {
@@ -94,15 +152,20 @@ func (delivery *delivery) freeMemory() {
 	if status.missingBytes <= 0 || waitDuration.Seconds()*spoolBytesPerSecond < float64(status.waiterSize) {
 		return
 	}
-	if !spool.isWriting {
-		delivery.spoolPieces(max(status.missingBytes, delivery.worker.MemoryBudget/spoolBatchDivisor))
-	}
 	var err error
 	if delivery.now.Sub(spool.writtenAt) < dropInterval {
 		err = spool.writeError
 	}
-	if spool.isWriting && delivery.now.Sub(*spool.progressAt.Load()) >= spoolTimeout {
-		err = fmt.Errorf("a write to the spool has taken over %s", spoolTimeout)
+	switch {
+	case spool.write != nil:
+		if pieces, entries, isHung := spool.write.withdrawIfHung(delivery.now); isHung {
+			err = errSpoolWriteHangs
+			delivery.endSpooling(pieces, entries)
+		}
+	case spool.areReadsHung(delivery.now):
+		err = errSpoolReadHangs
+	default:
+		delivery.spoolPieces(max(status.missingBytes, delivery.worker.MemoryBudget/spoolBatchDivisor))
 	}
 	if err == nil && delivery.memoryBytes[memoryWaiting] >= status.missingBytes {
 		return
@@ -177,36 +240,37 @@ func (delivery *delivery) spoolPieces(byteCount int64) {
 	if len(pieces) == 0 {
 		return
 	}
-	spool.isWriting = true
-	spool.progressAt.Store(new(delivery.now))
+	write := &spoolWrite{pieces: pieces, progressAt: delivery.now}
+	spool.write = write
 	// Run does not wait for a disk.
 	go func() {
-		entries := make([]*spillfile.Entry, len(pieces))
-		var err error
-		for index := 0; index < len(pieces) && err == nil; index++ {
-			entries[index], err = delivery.worker.Spool.AddEntry(listBlockBytes(pieces[index].blocks))
-			spool.progressAt.Store(new(time.Now()))
-		}
-		delivery.postEvent(func() { delivery.handleSpooledPieces(pieces, entries, err) })
+		err := write.writePieces(delivery.worker.Spool, pieces[0])
+		delivery.postEvent(func() { delivery.handleSpoolWrite(err) })
 	}()
 }
 
-// handleSpooledPieces takes a nil entry for each piece that err has kept in memory.
-func (delivery *delivery) handleSpooledPieces(pieces []*piece, entries []*spillfile.Entry, err error) {
+// handleSpoolWrite takes the result of writePieces.
+func (delivery *delivery) handleSpoolWrite(err error) {
 	spool := &delivery.spool
-	spool.isWriting = false
+	delivery.endSpooling(spool.write.pieces, spool.write.entries)
+	spool.write = nil
 	spool.writeError = err
 	spool.writtenAt = delivery.now
 	if err != nil {
 		delivery.reportSpoolProblem(err)
 	}
+}
+
+// endSpooling takes the entries of the first pieces. The others stay in memory.
+func (delivery *delivery) endSpooling(pieces []*piece, entries []*spillfile.Entry) {
 	for index, piece := range pieces {
 		piece.isSpooling = false
-		piece.spoolEntry = entries[index]
-		delivery.updateMemoryUse(piece)
-		if !piece.hasEnded && piece.spoolEntry == nil {
-			spool.residentTasks[piece.task] = struct{}{}
+		if index < len(entries) {
+			piece.spoolEntry = entries[index]
+		} else if !piece.hasEnded {
+			delivery.spool.residentTasks[piece.task] = struct{}{}
 		}
+		delivery.updateMemoryUse(piece)
 	}
 }
 
@@ -231,7 +295,7 @@ func (delivery *delivery) loadAndSendCall(call *writeCall, spooledWrites []*piec
 			// Run does not wait for a disk.
 			go func() {
 				defer delivery.spool.readers.Release(1)
-				results <- readPieces(delivery.worker.Spool, copies)
+				results <- delivery.spool.readPieces(delivery.worker.Spool, copies)
 			}()
 		}
 		var loaded []loadedPiece
@@ -243,14 +307,20 @@ func (delivery *delivery) loadAndSendCall(call *writeCall, spooledWrites []*piec
 	})
 }
 
-func readPieces(spool Spool, pieces []piece) []loadedPiece {
+func (spool *spoolState) readPieces(file Spool, pieces []piece) []loadedPiece {
+	if spool.readerCount.Load() == 0 {
+		spool.readProgressAt.Store(new(time.Now()))
+	}
+	spool.readerCount.Add(1)
+	defer spool.readerCount.Add(-1)
 	loaded := make([]loadedPiece, len(pieces))
 	for index := range pieces {
 		piece := &pieces[index]
 		for _, stripes := range transfer.SplitStripes(piece.task.layout.GetFullRange()) {
 			piece.allocateBlock(stripes)
 		}
-		loaded[index] = loadedPiece{blocks: piece.blocks, err: spool.ReadEntry(piece.spoolEntry, listBlockBytes(piece.blocks))}
+		loaded[index] = loadedPiece{blocks: piece.blocks, err: file.ReadEntry(piece.spoolEntry, listBlockBytes(piece.blocks))}
+		spool.readProgressAt.Store(new(time.Now()))
 	}
 	return loaded
 }
@@ -258,7 +328,12 @@ func readPieces(spool Spool, pieces []piece) []loadedPiece {
 // handleLoadedPieces drops the pieces that could not be read. loaded is nil after a timeout.
 func (delivery *delivery) handleLoadedPieces(call *writeCall, spooledWrites []*pieceWrite, loaded []loadedPiece) {
 	if loaded == nil {
-		delivery.reportSpoolProblem(fmt.Errorf("a read from the spool has taken over %s", spoolTimeout))
+		delivery.reportSpoolProblem(errSpoolReadHangs)
+	}
+	if loaded == nil && delivery.spool.areReadsHung(delivery.now) {
+		for _, write := range spooledWrites {
+			delivery.dropSpooledPieces(write.piece.task)
+		}
 	}
 	for index, result := range loaded {
 		piece := spooledWrites[index].piece
@@ -270,4 +345,12 @@ func (delivery *delivery) handleLoadedPieces(call *writeCall, spooledWrites []*p
 		}
 	}
 	delivery.sendCall(call)
+}
+
+// dropSpooledPieces drops the pieces of task that are only in the spool, unless they cannot be rebuilt again.
+func (delivery *delivery) dropSpooledPieces(task *segmentTask) {
+	delivery.assessTask(task)
+	if !task.isUnrecoverable {
+		droppedPiecesTotal.Add(float64(delivery.dropPieces(task, func(piece *piece) bool { return piece.blocks == nil })))
+	}
 }
