@@ -93,7 +93,7 @@ type WorkerScores struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The part of the online nodes that answers the worker.
 	ReachableFraction float64 `protobuf:"fixed64,1,opt,name=reachable_fraction,json=reachableFraction,proto3" json:"reachable_fraction,omitempty"`
-	// The part of its recent jobs that did not fail for lack of answers. It is 0 after too few jobs.
+	// The part of its recent jobs that did not fail by its own fault. It is 0 after too few jobs.
 	SuccessFraction float64 `protobuf:"fixed64,2,opt,name=success_fraction,json=successFraction,proto3" json:"success_fraction,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -294,6 +294,95 @@ func (x *ReportWorkerResponse) GetBestPeerScores() *WorkerScores {
 	return nil
 }
 
+type ProbeNodesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16.
+	Aliases       []uint32 `protobuf:"varint,1,rep,packed,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeNodesRequest) Reset() {
+	*x = ProbeNodesRequest{}
+	mi := &file_repairpb_workers_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeNodesRequest) ProtoMessage() {}
+
+func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_workers_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
+func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
+	return file_repairpb_workers_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProbeNodesRequest) GetAliases() []uint32 {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+type ProbeNodesResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ReachableAliases []uint32               `protobuf:"varint,1,rep,packed,name=reachable_aliases,json=reachableAliases,proto3" json:"reachable_aliases,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProbeNodesResponse) Reset() {
+	*x = ProbeNodesResponse{}
+	mi := &file_repairpb_workers_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeNodesResponse) ProtoMessage() {}
+
+func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_workers_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
+func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
+	return file_repairpb_workers_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProbeNodesResponse) GetReachableAliases() []uint32 {
+	if x != nil {
+		return x.ReachableAliases
+	}
+	return nil
+}
+
 type ListWorkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -302,7 +391,7 @@ type ListWorkersRequest struct {
 
 func (x *ListWorkersRequest) Reset() {
 	*x = ListWorkersRequest{}
-	mi := &file_repairpb_workers_proto_msgTypes[3]
+	mi := &file_repairpb_workers_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +403,7 @@ func (x *ListWorkersRequest) String() string {
 func (*ListWorkersRequest) ProtoMessage() {}
 
 func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_workers_proto_msgTypes[3]
+	mi := &file_repairpb_workers_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +416,7 @@ func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_workers_proto_rawDescGZIP(), []int{3}
+	return file_repairpb_workers_proto_rawDescGZIP(), []int{5}
 }
 
 type ListWorkersResponse struct {
@@ -341,7 +430,7 @@ type ListWorkersResponse struct {
 
 func (x *ListWorkersResponse) Reset() {
 	*x = ListWorkersResponse{}
-	mi := &file_repairpb_workers_proto_msgTypes[4]
+	mi := &file_repairpb_workers_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +442,7 @@ func (x *ListWorkersResponse) String() string {
 func (*ListWorkersResponse) ProtoMessage() {}
 
 func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_workers_proto_msgTypes[4]
+	mi := &file_repairpb_workers_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +455,7 @@ func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_workers_proto_rawDescGZIP(), []int{4}
+	return file_repairpb_workers_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListWorkersResponse) GetWorkers() []*WorkerReport {
@@ -401,7 +490,7 @@ type RateStatus struct {
 
 func (x *RateStatus) Reset() {
 	*x = RateStatus{}
-	mi := &file_repairpb_workers_proto_msgTypes[5]
+	mi := &file_repairpb_workers_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +502,7 @@ func (x *RateStatus) String() string {
 func (*RateStatus) ProtoMessage() {}
 
 func (x *RateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_workers_proto_msgTypes[5]
+	mi := &file_repairpb_workers_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +515,7 @@ func (x *RateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateStatus.ProtoReflect.Descriptor instead.
 func (*RateStatus) Descriptor() ([]byte, []int) {
-	return file_repairpb_workers_proto_rawDescGZIP(), []int{5}
+	return file_repairpb_workers_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RateStatus) GetRate() float64 {
@@ -493,7 +582,11 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\rspool_problem\x18\a \x01(\tR\fspoolProblem\x126\n" +
 	"\x17unreachable_shard_count\x18\b \x01(\rR\x15unreachableShardCount\"a\n" +
 	"\x14ReportWorkerResponse\x12I\n" +
-	"\x10best_peer_scores\x18\x01 \x01(\v2\x1f.nimbara.repair.v1.WorkerScoresR\x0ebestPeerScores\"\x14\n" +
+	"\x10best_peer_scores\x18\x01 \x01(\v2\x1f.nimbara.repair.v1.WorkerScoresR\x0ebestPeerScores\"-\n" +
+	"\x11ProbeNodesRequest\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\rR\aaliases\"A\n" +
+	"\x12ProbeNodesResponse\x12+\n" +
+	"\x11reachable_aliases\x18\x01 \x03(\rR\x10reachableAliases\"\x14\n" +
 	"\x12ListWorkersRequest\"\x98\x01\n" +
 	"\x13ListWorkersResponse\x129\n" +
 	"\aworkers\x18\x01 \x03(\v2\x1f.nimbara.repair.v1.WorkerReportR\aworkers\x12F\n" +
@@ -516,9 +609,11 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\x0eBOTTLENECK_CPU\x10\x03\x12\x16\n" +
 	"\x12BOTTLENECK_SOURCES\x10\x04\x12\x16\n" +
 	"\x12BOTTLENECK_TARGETS\x10\x05\x12\x18\n" +
-	"\x14BOTTLENECK_CUSTOMERS\x10\x062\xc7\x01\n" +
+	"\x14BOTTLENECK_CUSTOMERS\x10\x062\xa2\x02\n" +
 	"\rWorkerService\x12X\n" +
-	"\fReportWorker\x12\x1f.nimbara.repair.v1.WorkerReport\x1a'.nimbara.repair.v1.ReportWorkerResponse\x12\\\n" +
+	"\fReportWorker\x12\x1f.nimbara.repair.v1.WorkerReport\x1a'.nimbara.repair.v1.ReportWorkerResponse\x12Y\n" +
+	"\n" +
+	"ProbeNodes\x12$.nimbara.repair.v1.ProbeNodesRequest\x1a%.nimbara.repair.v1.ProbeNodesResponse\x12\\\n" +
 	"\vListWorkers\x12%.nimbara.repair.v1.ListWorkersRequest\x1a&.nimbara.repair.v1.ListWorkersResponseB+Z)github.com/nimbara/nimbara/proto/repairpbb\x06proto3"
 
 var (
@@ -534,28 +629,32 @@ func file_repairpb_workers_proto_rawDescGZIP() []byte {
 }
 
 var file_repairpb_workers_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repairpb_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_repairpb_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_repairpb_workers_proto_goTypes = []any{
 	(Bottleneck)(0),              // 0: nimbara.repair.v1.Bottleneck
 	(*WorkerScores)(nil),         // 1: nimbara.repair.v1.WorkerScores
 	(*WorkerReport)(nil),         // 2: nimbara.repair.v1.WorkerReport
 	(*ReportWorkerResponse)(nil), // 3: nimbara.repair.v1.ReportWorkerResponse
-	(*ListWorkersRequest)(nil),   // 4: nimbara.repair.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),  // 5: nimbara.repair.v1.ListWorkersResponse
-	(*RateStatus)(nil),           // 6: nimbara.repair.v1.RateStatus
+	(*ProbeNodesRequest)(nil),    // 4: nimbara.repair.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),   // 5: nimbara.repair.v1.ProbeNodesResponse
+	(*ListWorkersRequest)(nil),   // 6: nimbara.repair.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),  // 7: nimbara.repair.v1.ListWorkersResponse
+	(*RateStatus)(nil),           // 8: nimbara.repair.v1.RateStatus
 }
 var file_repairpb_workers_proto_depIdxs = []int32{
 	1, // 0: nimbara.repair.v1.WorkerReport.scores:type_name -> nimbara.repair.v1.WorkerScores
 	0, // 1: nimbara.repair.v1.WorkerReport.bottleneck:type_name -> nimbara.repair.v1.Bottleneck
 	1, // 2: nimbara.repair.v1.ReportWorkerResponse.best_peer_scores:type_name -> nimbara.repair.v1.WorkerScores
 	2, // 3: nimbara.repair.v1.ListWorkersResponse.workers:type_name -> nimbara.repair.v1.WorkerReport
-	6, // 4: nimbara.repair.v1.ListWorkersResponse.background_rate:type_name -> nimbara.repair.v1.RateStatus
+	8, // 4: nimbara.repair.v1.ListWorkersResponse.background_rate:type_name -> nimbara.repair.v1.RateStatus
 	2, // 5: nimbara.repair.v1.WorkerService.ReportWorker:input_type -> nimbara.repair.v1.WorkerReport
-	4, // 6: nimbara.repair.v1.WorkerService.ListWorkers:input_type -> nimbara.repair.v1.ListWorkersRequest
-	3, // 7: nimbara.repair.v1.WorkerService.ReportWorker:output_type -> nimbara.repair.v1.ReportWorkerResponse
-	5, // 8: nimbara.repair.v1.WorkerService.ListWorkers:output_type -> nimbara.repair.v1.ListWorkersResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
+	4, // 6: nimbara.repair.v1.WorkerService.ProbeNodes:input_type -> nimbara.repair.v1.ProbeNodesRequest
+	6, // 7: nimbara.repair.v1.WorkerService.ListWorkers:input_type -> nimbara.repair.v1.ListWorkersRequest
+	3, // 8: nimbara.repair.v1.WorkerService.ReportWorker:output_type -> nimbara.repair.v1.ReportWorkerResponse
+	5, // 9: nimbara.repair.v1.WorkerService.ProbeNodes:output_type -> nimbara.repair.v1.ProbeNodesResponse
+	7, // 10: nimbara.repair.v1.WorkerService.ListWorkers:output_type -> nimbara.repair.v1.ListWorkersResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
 	5, // [5:5] is the sub-list for extension extendee
 	0, // [0:5] is the sub-list for field type_name
@@ -572,7 +671,7 @@ func file_repairpb_workers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_workers_proto_rawDesc), len(file_repairpb_workers_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

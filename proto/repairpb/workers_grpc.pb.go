@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	WorkerService_ReportWorker_FullMethodName = "/nimbara.repair.v1.WorkerService/ReportWorker"
+	WorkerService_ProbeNodes_FullMethodName   = "/nimbara.repair.v1.WorkerService/ProbeNodes"
 	WorkerService_ListWorkers_FullMethodName  = "/nimbara.repair.v1.WorkerService/ListWorkers"
 )
 
@@ -31,6 +32,8 @@ const (
 type WorkerServiceClient interface {
 	// ReportWorker records the state of one worker, and returns what its peers achieve.
 	ReportWorker(ctx context.Context, in *WorkerReport, opts ...grpc.CallOption) (*ReportWorkerResponse, error)
+	// ProbeNodes connects to nodes that have not answered a worker, which shows whose fault that is.
+	ProbeNodes(ctx context.Context, in *ProbeNodesRequest, opts ...grpc.CallOption) (*ProbeNodesResponse, error)
 	// ListWorkers returns the last report of each running worker.
 	ListWorkers(ctx context.Context, in *ListWorkersRequest, opts ...grpc.CallOption) (*ListWorkersResponse, error)
 }
@@ -47,6 +50,16 @@ func (c *workerServiceClient) ReportWorker(ctx context.Context, in *WorkerReport
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReportWorkerResponse)
 	err := c.cc.Invoke(ctx, WorkerService_ReportWorker_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerServiceClient) ProbeNodes(ctx context.Context, in *ProbeNodesRequest, opts ...grpc.CallOption) (*ProbeNodesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeNodesResponse)
+	err := c.cc.Invoke(ctx, WorkerService_ProbeNodes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +84,8 @@ func (c *workerServiceClient) ListWorkers(ctx context.Context, in *ListWorkersRe
 type WorkerServiceServer interface {
 	// ReportWorker records the state of one worker, and returns what its peers achieve.
 	ReportWorker(context.Context, *WorkerReport) (*ReportWorkerResponse, error)
+	// ProbeNodes connects to nodes that have not answered a worker, which shows whose fault that is.
+	ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error)
 	// ListWorkers returns the last report of each running worker.
 	ListWorkers(context.Context, *ListWorkersRequest) (*ListWorkersResponse, error)
 	mustEmbedUnimplementedWorkerServiceServer()
@@ -85,6 +100,9 @@ type UnimplementedWorkerServiceServer struct{}
 
 func (UnimplementedWorkerServiceServer) ReportWorker(context.Context, *WorkerReport) (*ReportWorkerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportWorker not implemented")
+}
+func (UnimplementedWorkerServiceServer) ProbeNodes(context.Context, *ProbeNodesRequest) (*ProbeNodesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeNodes not implemented")
 }
 func (UnimplementedWorkerServiceServer) ListWorkers(context.Context, *ListWorkersRequest) (*ListWorkersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListWorkers not implemented")
@@ -128,6 +146,24 @@ func _WorkerService_ReportWorker_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _WorkerService_ProbeNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeNodesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServiceServer).ProbeNodes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: WorkerService_ProbeNodes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServiceServer).ProbeNodes(ctx, req.(*ProbeNodesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _WorkerService_ListWorkers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListWorkersRequest)
 	if err := dec(in); err != nil {
@@ -156,6 +192,10 @@ var WorkerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportWorker",
 			Handler:    _WorkerService_ReportWorker_Handler,
+		},
+		{
+			MethodName: "ProbeNodes",
+			Handler:    _WorkerService_ProbeNodes_Handler,
 		},
 		{
 			MethodName: "ListWorkers",

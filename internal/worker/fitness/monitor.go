@@ -61,6 +61,7 @@ type Monitor struct {
 	// These counts decay by jobDecay.
 	succeededJobs, failedJobs float64
 	lastSuccessAt             time.Time
+	unanswered                unansweredJobs
 }
 
 // NewMonitor returns a Monitor with a work share of 1.
@@ -77,9 +78,12 @@ type RepairStatus interface {
 
 // Run probes nodes and exchanges reports until ctx is canceled.
 func (monitor *Monitor) Run(ctx context.Context, repair RepairStatus) error {
-	var prober sync.WaitGroup
-	defer prober.Wait()
-	prober.Go(func() { monitor.runProbes(ctx) })
+	var probers sync.WaitGroup
+	defer probers.Wait()
+	probers.Go(func() { monitor.runProbes(ctx) })
+	probers.Go(func() {
+		poll.RunAtEachTick(ctx, reportInterval, func() { monitor.attributeUnansweredJobs(ctx, monitor.countReachableByLeader) })
+	})
 	var bestPeer *repairpb.WorkerScores
 	poll.RunNowAndAtEachTick(ctx, reportInterval, func() {
 		callContext, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -100,7 +104,7 @@ func (monitor *Monitor) Run(ctx context.Context, repair RepairStatus) error {
 	return nil
 }
 
-// RecordJobs counts jobs that stored a piece, and jobs that nodes did not answer or another worker took over.
+// RecordJobs counts jobs that stored a piece, and jobs that another worker took over.
 func (monitor *Monitor) RecordJobs(succeededCount, failedCount int) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()

@@ -132,7 +132,7 @@ func (worker *Worker) isWithinBackgroundRate(loopIndex int) bool {
 func (worker *Worker) newLowerHealthRequest(emptyBatchAt time.Time) *repairpb.PlanBatchRequest {
 	byteLimit := worker.getBatchByteLimit()
 	isDue := time.Since(emptyBatchAt) >= lowerHealthPollInterval
-	if !isDue || worker.Fitness.GetWorkShare() == 0 || worker.pacer.GetBacklog(true) > byteLimit {
+	if !isDue || worker.isSuspended() || worker.pacer.GetBacklog(true) > byteLimit {
 		return nil
 	}
 	return &repairpb.PlanBatchRequest{

@@ -81,7 +81,7 @@ func (group *jobGroup) handleCopiedRange(job *job, read *transfer.Read) {
 		copy(output.allocateBlock(read.Stripes), read.Ranges[0].Data)
 		copy(output.path[:], read.Ranges[0].Path)
 	} else {
-		job.failure = classifyFailedRead(read)
+		job.failure = job.classifyFailedRead(read)
 		output.releaseBlocks()
 		job.outputs = slices.Delete(job.outputs, index, index+1)
 		if job.isRebuildable() && group.worker.mayRebuildFailedCopy(job, read) {

@@ -187,7 +187,7 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
 	view, viewChanged := worker.Fleet.GetView()
-	group.abandonRevokedJobs()
+	group.abandonObsoleteJobs()
 	cachedJobs := group.takeCachedSources()
 	group.prioritizeReads()
 	group.startReads(group.session, group.jobs)
@@ -223,7 +223,7 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 			group.prioritizeReads()
 		case <-flushTicker.C:
 			cancelCallsToOfflineNodes() // A read asks them again as its last resort.
-			group.abandonRevokedJobs()
+			group.abandonObsoleteJobs()
 			isPaced := group.session.pacedCallCount.Load() > 0
 			if isPaced {
 				waitStartedAt = time.Now()
@@ -253,10 +253,16 @@ func (group *jobGroup) countEndedJobs() (endedCount int) {
 	return endedCount
 }
 
-// abandonRevokedJobs ends the jobs that have lost their lease.
-func (group *jobGroup) abandonRevokedJobs() {
+// abandonObsoleteJobs ends the jobs that have lost their lease, or that the worker would no longer lease. The pending
+// pieces of their batch remain.
+func (group *jobGroup) abandonObsoleteJobs() {
+	isSuspended := group.worker.isSuspended()
+	maxBatchBytes := oversizeFactor * group.worker.getBatchByteLimit()
 	for _, job := range group.jobs {
-		if job.phase != phaseEnded && job.isRevoked() {
+		if job.phase == phaseEnded {
+			continue
+		}
+		if isSuspended || job.isRevoked() || (job.isFirst && job.lease.batch.divisibleBytes > maxBatchBytes) {
 			job.endWithFailure(resultAbandoned)
 		}
 	}

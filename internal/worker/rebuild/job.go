@@ -44,6 +44,8 @@ type job struct {
 	// assessor has produced plan. It is nil unless the job is a repair.
 	assessor *ranking.Assessor
 	class    workClass
+	// isFirst is set for the result of newFirstJob.
+	isFirst bool
 
 	// targets is nil if the job is alone in its group.
 	targets *targetSubset
@@ -58,6 +60,8 @@ type job struct {
 	uncopiedSlots []ids.PieceNumber
 	// failure is the cause of missing outputs.
 	failure jobResult
+	// unansweredNode is a holder that did not answer, if failure is resultUnanswered.
+	unansweredNode ids.NodeAlias
 	// transferBytes is the job's part of its backlog.
 	transferBytes int64
 }
@@ -67,6 +71,7 @@ func newFirstJob(lease *lease, indexInLease int, stored record.View, assessor *r
 	task := &segmentTask{leasedSegment: leasedSegment{lease: lease, indexInLease: indexInLease, flags: stored.GetFlags()}}
 	task.segment.ID = stored.GetID()
 	job := task.newJob(phaseRebuilding)
+	job.isFirst = true
 	for number := range job.slots {
 		job.slots[number] = stored.GetSlot(ids.PieceNumber(number))
 	}

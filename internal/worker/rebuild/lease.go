@@ -28,7 +28,7 @@ const (
 	renewedShardsPerTick = 16
 	maxRenewalTicks      = 3
 	// oversizeFactor is the ratio of a batch's bytes to the current batch limit at
-	// which the batch is abandoned, because the bandwidth limit has been lowered.
+	// which its first jobs are abandoned, because the bandwidth limit has been lowered.
 	oversizeFactor = 16
 	// fleetTimeout bounds the wait for the fleet view that a lease requires.
 	fleetTimeout = 5 * time.Second
@@ -105,8 +105,10 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
 		leasesByShard := map[ids.ShardID][]*lease{}
 		for _, lease := range worker.leases.listMembers() {
-			worker.abandonIfObsolete(lease)
-			if lease.batch.ctx.Err() == nil {
+			if lease.isTrial() && time.Now().After(lease.trialEndsAt) {
+				lease.batch.cancel() // This worker is not much faster than the one that still holds the segments.
+			}
+			if lease.batch.ctx.Err() == nil && !worker.isSuspended() {
 				leasesByShard[lease.shard] = append(leasesByShard[lease.shard], lease)
 			}
 		}
@@ -176,18 +178,6 @@ func (lease *lease) newRestoredLease() *repairpb.RestoredLease {
 		}
 	}
 	return restored
-}
-
-// abandonIfObsolete cancels the batch of lease if the worker should not finish it. Its segments
-// are leased again once the lease expires.
-func (worker *Worker) abandonIfObsolete(lease *lease) {
-	switch {
-	case lease.isTrial() && time.Now().After(lease.trialEndsAt):
-		// This worker is not much faster than the one that still holds the segments.
-		lease.batch.cancel()
-	case worker.Fitness.GetWorkShare() == 0, lease.batch.divisibleBytes/oversizeFactor > worker.getBatchByteLimit():
-		lease.batch.cancel()
-	}
 }
 
 // leaseBatch returns nil if there is no work. It can return both a batch and the

@@ -125,7 +125,7 @@ func (worker *Worker) measureBacklog(meter *progressMeter) *repairpb.Backlog {
 	backlog.UnfinishedBytes += uint64(worker.leasingBytes.Load())
 	maxBytes := meter.getMaxSaturatedBytes(worker.getBatchByteLimit(), time.Duration(worker.setupDuration.Load()))
 	worker.isOverloaded.Store(backlog.IsSaturated && float64(backlog.UnfinishedBytes)-meter.getDeliveringBytes() > maxBytes)
-	if worker.Fitness.GetWorkShare() == 0 {
+	if worker.isSuspended() {
 		return nil
 	}
 	return backlog

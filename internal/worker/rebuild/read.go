@@ -127,7 +127,7 @@ func (group *jobGroup) handleReads(reads []*transfer.Read) {
 		case reader.phase == phaseCopying:
 			group.handleCopiedRange(reader, read)
 		case !read.IsComplete():
-			reader.endWithFailure(classifyFailedRead(read))
+			reader.endWithFailure(reader.classifyFailedRead(read))
 		case reader.phase == phaseProbing:
 			reader.phase = phaseRebuilding
 			group.startReads(group.session, []*job{reader})
@@ -168,10 +168,11 @@ func (group *jobGroup) recordFailures(job *job, read *transfer.Read) {
 	}
 }
 
-// classifyFailedRead returns resultUnanswered if a holder that was expected to answer did not.
-func classifyFailedRead(read *transfer.Read) jobResult {
+// classifyFailedRead returns resultUnanswered, and sets unansweredNode, if a holder that was expected to answer did not.
+func (job *job) classifyFailedRead(read *transfer.Read) jobResult {
 	for _, failure := range read.Failures {
 		if isUnanswered(failure.Outcome, failure.Err) && failure.Holder.Tier != transfer.TierLastResort {
+			job.unansweredNode = failure.Holder.Node.Alias
 			return resultUnanswered
 		}
 	}

@@ -96,10 +96,16 @@ func (delivery *delivery) reviewTask(task *segmentTask) (selectionCount int) {
 		delivery.dropPieces(task, func(piece *piece) bool { return len(piece.writes) == 0 || delivery.isDelayed(piece) })
 		return 0
 	}
+	isSuspended := delivery.worker.isSuspended()
+	if isSuspended && !mayHaveLastPieces {
+		// The failed targets are tried again just after the suspension.
+		task.retryDelay = minRetryDelay
+		task.nextRetryAt = delivery.now.Add(minRetryDelay)
+	}
 	selectionCount = delivery.searchTargets(task)
 	age := delivery.now.Sub(task.rebuiltAt)
 	switch {
-	case !task.isRepair || task.isAbandoned() || age < minOverdueAge:
+	case !task.isRepair || task.isAbandoned() || isSuspended || age < minOverdueAge:
 	case !task.isRepaired:
 		delivery.addMissingPieces(task)
 	// If the worker's own link or the bandwidth limit is slow, the receipts are late too.

@@ -7,9 +7,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 )
 
-type countingFitness struct{ failedCount int }
-
-func (*countingFitness) GetWorkShare() float64 { return 1 }
+type countingFitness struct {
+	Fitness
+	failedCount int
+}
 
 func (fitness *countingFitness) RecordJobs(_, failedCount int) { fitness.failedCount += failedCount }
 

@@ -104,6 +104,8 @@ type segmentTask struct {
 	uncopiedSlots, fallbackSlots []ids.PieceNumber
 	// failure is the result of the task if it stores no piece.
 	failure jobResult
+	// unansweredNode is a holder or target that did not answer, if failure is resultUnanswered.
+	unansweredNode ids.NodeAlias
 	// isFitnessRecorded is set once Config.Fitness has counted the task.
 	isFitnessRecorded bool
 	// rebuiltAt is the end of the last job that added pieces.

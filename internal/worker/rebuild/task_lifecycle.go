@@ -9,8 +9,7 @@ import (
 
 func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 	task := job.task
-	isFirstJob := task.sequence == 0
-	if isFirstJob {
+	if job.isFirst {
 		delivery.addTask(job)
 	}
 	task.hasJob = false
@@ -21,8 +20,9 @@ func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 	task.uncopiedSlots = job.uncopiedSlots
 	task.fallbackSlots = job.plan.FallbackSlots
 	task.failure = cmp.Or(job.failure, task.failure)
+	task.unansweredNode = cmp.Or(job.unansweredNode, task.unansweredNode)
 	for _, loss := range job.losses {
-		if isFirstJob || task.getExpectedSlot(loss.slot.Number) == loss.slot {
+		if job.isFirst || task.getExpectedSlot(loss.slot.Number) == loss.slot {
 			task.markLost(loss.slot.Number)
 		}
 		task.losses = append(task.losses, loss)
@@ -42,14 +42,14 @@ func (delivery *delivery) addJobResult(job *job, policy *targetPolicy) {
 	for _, piece := range job.outputs {
 		delivery.updateMemoryUse(piece)
 		// Nodes may have failed during the reads, and the pieces of an earlier job may have changed their targets.
-		if isFirstJob && !piece.needsTarget() && responsiveNodes.GetFacts(piece.target.Alias).IsSelectable() {
+		if job.isFirst && !piece.needsTarget() && responsiveNodes.GetFacts(piece.target.Alias).IsSelectable() {
 			piece.target = responsiveNodes.GetNode(piece.target.Alias)
 		} else {
 			piece.target = nil
 		}
 	}
 	delivery.spool.residentTasks[task] = struct{}{}
-	if isFirstJob && task.isLarge() {
+	if job.isFirst && task.isLarge() {
 		task.lease.rebuiltLargeCount.Add(1)
 		task.balanceTargets(task.pieces, &delivery.balancer, policy)
 	}
@@ -167,6 +167,6 @@ func (delivery *delivery) recordFitness(task *segmentTask) {
 	// A copy depends on one node, so its failure says nothing about the worker.
 	case task.failure == resultUnanswered && task.isRepair:
 		task.isFitnessRecorded = true
-		delivery.worker.Fitness.RecordJobs(0, 1)
+		delivery.worker.Fitness.RecordUnansweredJob(task.unansweredNode)
 	}
 }

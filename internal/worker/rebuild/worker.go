@@ -36,10 +36,12 @@ const MinTransferCount = 64
 
 // Fitness decides how much work a Worker takes, from the results of its jobs.
 type Fitness interface {
-	// GetWorkShare returns the part of its capacity that the worker may use. At 0 it abandons its jobs.
+	// GetWorkShare returns the part of its capacity that the worker may use. At 0 it is suspended.
 	GetWorkShare() float64
-	// RecordJobs counts jobs that stored a piece, and jobs that nodes did not answer or another worker took over.
+	// RecordJobs counts jobs that stored a piece, and jobs that another worker took over.
 	RecordJobs(succeededCount, failedCount int)
+	// RecordUnansweredJob counts a job that failed for lack of answers. node is one that did not answer.
+	RecordUnansweredJob(node ids.NodeAlias)
 }
 
 // Config holds the dependencies of a Worker.
@@ -126,6 +128,10 @@ func (worker *Worker) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+// isSuspended reports whether the worker reads nothing and renews no lease. It still delivers the pieces that it has
+// rebuilt, because their segments may become unrecoverable before another worker has read them.
+func (worker *Worker) isSuspended() bool { return worker.Fitness.GetWorkShare() == 0 }
 
 func (worker *Worker) getBandwidthLimit() int64 {
 	view, _ := worker.Fleet.GetView()

@@ -63,6 +63,7 @@ func (delivery *delivery) retryPiece(write *pieceWrite) {
 	}
 	if isUnanswered(write.Outcome, write.Err) {
 		task.failure = resultUnanswered
+		task.unansweredNode = write.Node.Alias
 	}
 	switch {
 	case piece.target != write.Node:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/dialback"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -19,6 +20,9 @@ const (
 	// maxWorkerCount and maxWorkerTextLength keep ListWorkers below the size limit of a message.
 	maxWorkerCount      = 2048
 	maxWorkerTextLength = 1024
+	// maxProbedNodeCount bounds one ProbeNodes request, and probeTimeout its handshakes.
+	maxProbedNodeCount = 16
+	probeTimeout       = 2 * time.Second
 )
 
 type timedReport struct {
@@ -87,6 +91,17 @@ func (service *Service) ReportWorker(
 	}
 	best, err := term.workers.recordReport(report, time.Now())
 	return &repairpb.ReportWorkerResponse{BestPeerScores: best}, err
+}
+
+// ProbeNodes implements repairpb.WorkerServiceServer.
+func (service *Service) ProbeNodes(ctx context.Context, request *repairpb.ProbeNodesRequest) (*repairpb.ProbeNodesResponse, error) {
+	if count := len(request.Aliases); count > maxProbedNodeCount {
+		return nil, fmt.Errorf("aliases has %d elements, expected at most %d: %w", count, maxProbedNodeCount, rpcerror.ErrInvalidArgument)
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	view, _ := service.fleet.GetView()
+	return &repairpb.ProbeNodesResponse{ReachableAliases: dialback.ListReachable(ctx, dialback.Dial, view, request.Aliases)}, nil
 }
 
 // ListWorkers implements repairpb.WorkerServiceServer.
