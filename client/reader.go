@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -203,6 +204,13 @@ func (reader *Reader) waitForHead() (*window, error) {
 	}
 	reader.startReadAhead()
 	head.wait()
+	if head.isReadAhead && errors.Is(head.err, ErrUnavailable) {
+		// The outage may have ended since.
+		head.cancel()
+		finishLoad := head.startLoad(reader.ctx, 0)
+		finishLoad()
+		head.wait()
+	}
 	head.isInUse = true
 	reader.advancedAt = time.Now()
 	return head, head.err
@@ -237,6 +245,7 @@ func (reader *Reader) startReadAhead() {
 		if next.reservation == nil {
 			return
 		}
+		next.isReadAhead = true
 		finishLoad := next.startLoad(reader.ctx, transfer.GetSlack(int(distance)))
 		go finishLoad()
 		reader.windows = append(reader.windows, next)

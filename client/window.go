@@ -126,6 +126,8 @@ type window struct {
 	reservation *membudget.Reservation
 	// isInUse is set once the reader has waited for the load.
 	isInUse bool
+	// isReadAhead is set if the load began before the reader needed the window.
+	isReadAhead bool
 
 	// loaded is closed when the load has ended.
 	loaded chan struct{}

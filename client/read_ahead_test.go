@@ -1,13 +1,10 @@
 package client
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
@@ -29,13 +26,6 @@ func TestDownloadOutlastsAnOutageThatOnlyItsReadAheadMet(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		cluster.setBehavior(0, nodeCount, piecetest.Honest)
 
-		bug := testcheck.KnownBug{Name: "payload-3", ExpectedError: errors.New("the download failed after the outage")}
-		testcheck.ExpectFailure(t, bug, func() error {
-			_, err := io.Copy(io.Discard, reader)
-			if errors.Is(err, ErrUnavailable) {
-				return fmt.Errorf("%w: %w", bug.ExpectedError, err)
-			}
-			return err
-		})
+		requireValue(io.Copy(io.Discard, reader))
 	})
 }
