@@ -126,7 +126,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Groups: host, Fleet: state, Checker: segmentChecker, Keys: keys, Losses: suspects,
 		VisitCurrentReceipts: objectServer.VisitCurrentReceipts,
 		SyncFleet:            objectServer.SyncFleet, ReportQueue: repair.NewQueueReporter(peers), Logger: logger,
-		GetIncarnation: state.GetIncarnation,
+		GetIncarnation: state.GetIncarnation, SchedulerState: with.machines.scheduler,
 	})
 	exits := exit.NewMonitor(exit.Config{
 		Groups:          host,

@@ -11,6 +11,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/events"
 	"github.com/nimbara/nimbara/internal/coordinator/gc"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -24,6 +25,7 @@ type stateMachines struct {
 	ledger      *accounting.State
 	garbage     *gc.State
 	events      *events.State
+	scheduler   *schedule.State
 	shardTables fleet.TableCache
 	// checker is nil until the components exist. Its first scan covers earlier changes.
 	checker atomic.Pointer[checker.Checker]
@@ -33,11 +35,12 @@ func newStateMachines() *stateMachines {
 	state := control.NewState()
 	audits := auditstate.Register(state)
 	return &stateMachines{
-		control: state,
-		audits:  audits,
-		ledger:  accounting.Register(state),
-		garbage: gc.Register(state),
-		events:  events.Register(state, audits),
+		control:   state,
+		audits:    audits,
+		ledger:    accounting.Register(state),
+		garbage:   gc.Register(state),
+		events:    events.Register(state, audits),
+		scheduler: schedule.Register(state),
 	}
 }
 

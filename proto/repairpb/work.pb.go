@@ -33,10 +33,8 @@ type ReportQueueRequest struct {
 	// These include the leased segments. They are 0 without repair.emergency_bandwidth_limit.
 	UrgentSegmentCount uint64 `protobuf:"varint,5,opt,name=urgent_segment_count,json=urgentSegmentCount,proto3" json:"urgent_segment_count,omitempty"`
 	InjuredBytes       uint64 `protobuf:"varint,6,opt,name=injured_bytes,json=injuredBytes,proto3" json:"injured_bytes,omitempty"`
-	// The last ReportQueueResponse.has_large_backlog that the sender has recently received, perhaps from an earlier leader.
-	HadLargeBacklog bool `protobuf:"varint,7,opt,name=had_large_backlog,json=hadLargeBacklog,proto3" json:"had_large_backlog,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReportQueueRequest) Reset() {
@@ -111,21 +109,12 @@ func (x *ReportQueueRequest) GetInjuredBytes() uint64 {
 	return 0
 }
 
-func (x *ReportQueueRequest) GetHadLargeBacklog() bool {
-	if x != nil {
-		return x.HadLargeBacklog
-	}
-	return false
-}
-
 type ReportQueueResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No injured segment waits in any shard, most workers are idle, and the leased work is a small rest or has stalled.
-	IsInTail bool `protobuf:"varint,1,opt,name=is_in_tail,json=isInTail,proto3" json:"is_in_tail,omitempty"`
-	// repair.emergency_bandwidth_limit applies until no injured segment is left.
-	HasLargeBacklog bool `protobuf:"varint,2,opt,name=has_large_backlog,json=hasLargeBacklog,proto3" json:"has_large_backlog,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsInTail      bool `protobuf:"varint,1,opt,name=is_in_tail,json=isInTail,proto3" json:"is_in_tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportQueueResponse) Reset() {
@@ -165,11 +154,60 @@ func (x *ReportQueueResponse) GetIsInTail() bool {
 	return false
 }
 
-func (x *ReportQueueResponse) GetHasLargeBacklog() bool {
+// SchedulerState is a command and the record of the control group, from feature version 5. It has what the next leader
+// cannot learn from the shards.
+type SchedulerState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// repair.emergency_bandwidth_limit applies until no injured segment is left.
+	HasLargeBacklog bool `protobuf:"varint,1,opt,name=has_large_backlog,json=hasLargeBacklog,proto3" json:"has_large_backlog,omitempty"`
+	// No byte lease that may be in use has a higher LeaseBytesRequest.extension_us, unless that is at most 100 ms.
+	MaxExtensionUs uint64 `protobuf:"varint,2,opt,name=max_extension_us,json=maxExtensionUs,proto3" json:"max_extension_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SchedulerState) Reset() {
+	*x = SchedulerState{}
+	mi := &file_repairpb_work_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchedulerState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchedulerState) ProtoMessage() {}
+
+func (x *SchedulerState) ProtoReflect() protoreflect.Message {
+	mi := &file_repairpb_work_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchedulerState.ProtoReflect.Descriptor instead.
+func (*SchedulerState) Descriptor() ([]byte, []int) {
+	return file_repairpb_work_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SchedulerState) GetHasLargeBacklog() bool {
 	if x != nil {
 		return x.HasLargeBacklog
 	}
 	return false
+}
+
+func (x *SchedulerState) GetMaxExtensionUs() uint64 {
+	if x != nil {
+		return x.MaxExtensionUs
+	}
+	return 0
 }
 
 type PlanBatchRequest struct {
@@ -193,7 +231,7 @@ type PlanBatchRequest struct {
 
 func (x *PlanBatchRequest) Reset() {
 	*x = PlanBatchRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[2]
+	mi := &file_repairpb_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +243,7 @@ func (x *PlanBatchRequest) String() string {
 func (*PlanBatchRequest) ProtoMessage() {}
 
 func (x *PlanBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[2]
+	mi := &file_repairpb_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +256,7 @@ func (x *PlanBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanBatchRequest.ProtoReflect.Descriptor instead.
 func (*PlanBatchRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{2}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanBatchRequest) GetMaxSegments() uint32 {
@@ -288,7 +326,7 @@ type PlanBatchResponse struct {
 
 func (x *PlanBatchResponse) Reset() {
 	*x = PlanBatchResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[3]
+	mi := &file_repairpb_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +338,7 @@ func (x *PlanBatchResponse) String() string {
 func (*PlanBatchResponse) ProtoMessage() {}
 
 func (x *PlanBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[3]
+	mi := &file_repairpb_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +351,7 @@ func (x *PlanBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanBatchResponse.ProtoReflect.Descriptor instead.
 func (*PlanBatchResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{3}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanBatchResponse) GetAssignments() []*LeaseSegmentsRequest {
@@ -341,7 +379,7 @@ type LeaseBytesRequest struct {
 
 func (x *LeaseBytesRequest) Reset() {
 	*x = LeaseBytesRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[4]
+	mi := &file_repairpb_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +391,7 @@ func (x *LeaseBytesRequest) String() string {
 func (*LeaseBytesRequest) ProtoMessage() {}
 
 func (x *LeaseBytesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[4]
+	mi := &file_repairpb_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +404,7 @@ func (x *LeaseBytesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseBytesRequest.ProtoReflect.Descriptor instead.
 func (*LeaseBytesRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{4}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseBytesRequest) GetByteCount() uint64 {
@@ -395,7 +433,7 @@ type LeaseBytesResponse struct {
 
 func (x *LeaseBytesResponse) Reset() {
 	*x = LeaseBytesResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[5]
+	mi := &file_repairpb_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +445,7 @@ func (x *LeaseBytesResponse) String() string {
 func (*LeaseBytesResponse) ProtoMessage() {}
 
 func (x *LeaseBytesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[5]
+	mi := &file_repairpb_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +458,7 @@ func (x *LeaseBytesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseBytesResponse.ProtoReflect.Descriptor instead.
 func (*LeaseBytesResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{5}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseBytesResponse) GetValidForUs() uint64 {
@@ -453,7 +491,7 @@ type LeaseSegmentsRequest struct {
 
 func (x *LeaseSegmentsRequest) Reset() {
 	*x = LeaseSegmentsRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[6]
+	mi := &file_repairpb_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +503,7 @@ func (x *LeaseSegmentsRequest) String() string {
 func (*LeaseSegmentsRequest) ProtoMessage() {}
 
 func (x *LeaseSegmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[6]
+	mi := &file_repairpb_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +516,7 @@ func (x *LeaseSegmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSegmentsRequest.ProtoReflect.Descriptor instead.
 func (*LeaseSegmentsRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{6}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseSegmentsRequest) GetShard() uint32 {
@@ -546,7 +584,7 @@ type LeaseSegmentsResponse struct {
 
 func (x *LeaseSegmentsResponse) Reset() {
 	*x = LeaseSegmentsResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[7]
+	mi := &file_repairpb_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +596,7 @@ func (x *LeaseSegmentsResponse) String() string {
 func (*LeaseSegmentsResponse) ProtoMessage() {}
 
 func (x *LeaseSegmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[7]
+	mi := &file_repairpb_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +609,7 @@ func (x *LeaseSegmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSegmentsResponse.ProtoReflect.Descriptor instead.
 func (*LeaseSegmentsResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{7}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseSegmentsResponse) GetLeaseId() uint64 {
@@ -643,7 +681,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_repairpb_work_proto_msgTypes[8]
+	mi := &file_repairpb_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +693,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[8]
+	mi := &file_repairpb_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +706,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{8}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Traffic) GetLeaseId() uint64 {
@@ -710,7 +748,7 @@ type RenewLeasesRequest struct {
 
 func (x *RenewLeasesRequest) Reset() {
 	*x = RenewLeasesRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[9]
+	mi := &file_repairpb_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +760,7 @@ func (x *RenewLeasesRequest) String() string {
 func (*RenewLeasesRequest) ProtoMessage() {}
 
 func (x *RenewLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[9]
+	mi := &file_repairpb_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +773,7 @@ func (x *RenewLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeasesRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{9}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewLeasesRequest) GetShard() uint32 {
@@ -795,7 +833,7 @@ type RestoredLease struct {
 
 func (x *RestoredLease) Reset() {
 	*x = RestoredLease{}
-	mi := &file_repairpb_work_proto_msgTypes[10]
+	mi := &file_repairpb_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +845,7 @@ func (x *RestoredLease) String() string {
 func (*RestoredLease) ProtoMessage() {}
 
 func (x *RestoredLease) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[10]
+	mi := &file_repairpb_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +858,7 @@ func (x *RestoredLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredLease.ProtoReflect.Descriptor instead.
 func (*RestoredLease) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{10}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoredLease) GetLeaseId() uint64 {
@@ -866,7 +904,7 @@ type RenewLeasesResponse struct {
 
 func (x *RenewLeasesResponse) Reset() {
 	*x = RenewLeasesResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[11]
+	mi := &file_repairpb_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +916,7 @@ func (x *RenewLeasesResponse) String() string {
 func (*RenewLeasesResponse) ProtoMessage() {}
 
 func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[11]
+	mi := &file_repairpb_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +929,7 @@ func (x *RenewLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeasesResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{11}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewLeasesResponse) GetIsSegmentDeleted() bool {
@@ -934,7 +972,7 @@ type SegmentLosses struct {
 
 func (x *SegmentLosses) Reset() {
 	*x = SegmentLosses{}
-	mi := &file_repairpb_work_proto_msgTypes[12]
+	mi := &file_repairpb_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +984,7 @@ func (x *SegmentLosses) String() string {
 func (*SegmentLosses) ProtoMessage() {}
 
 func (x *SegmentLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[12]
+	mi := &file_repairpb_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +997,7 @@ func (x *SegmentLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentLosses.ProtoReflect.Descriptor instead.
 func (*SegmentLosses) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{12}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentLosses) GetLeaseId() uint64 {
@@ -1000,7 +1038,7 @@ type CommitResultsRequest struct {
 
 func (x *CommitResultsRequest) Reset() {
 	*x = CommitResultsRequest{}
-	mi := &file_repairpb_work_proto_msgTypes[13]
+	mi := &file_repairpb_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1050,7 @@ func (x *CommitResultsRequest) String() string {
 func (*CommitResultsRequest) ProtoMessage() {}
 
 func (x *CommitResultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[13]
+	mi := &file_repairpb_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1063,7 @@ func (x *CommitResultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResultsRequest.ProtoReflect.Descriptor instead.
 func (*CommitResultsRequest) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{13}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitResultsRequest) GetShard() uint32 {
@@ -1090,7 +1128,7 @@ type SegmentResult struct {
 
 func (x *SegmentResult) Reset() {
 	*x = SegmentResult{}
-	mi := &file_repairpb_work_proto_msgTypes[14]
+	mi := &file_repairpb_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1140,7 @@ func (x *SegmentResult) String() string {
 func (*SegmentResult) ProtoMessage() {}
 
 func (x *SegmentResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[14]
+	mi := &file_repairpb_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1153,7 @@ func (x *SegmentResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentResult.ProtoReflect.Descriptor instead.
 func (*SegmentResult) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{14}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentResult) GetSegmentId() []byte {
@@ -1179,7 +1217,7 @@ type CommitResultsResponse struct {
 
 func (x *CommitResultsResponse) Reset() {
 	*x = CommitResultsResponse{}
-	mi := &file_repairpb_work_proto_msgTypes[15]
+	mi := &file_repairpb_work_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1229,7 @@ func (x *CommitResultsResponse) String() string {
 func (*CommitResultsResponse) ProtoMessage() {}
 
 func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repairpb_work_proto_msgTypes[15]
+	mi := &file_repairpb_work_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1242,7 @@ func (x *CommitResultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResultsResponse.ProtoReflect.Descriptor instead.
 func (*CommitResultsResponse) Descriptor() ([]byte, []int) {
-	return file_repairpb_work_proto_rawDescGZIP(), []int{15}
+	return file_repairpb_work_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResultsResponse) GetDeletedSegmentIds() []byte {
@@ -1225,7 +1263,7 @@ var File_repairpb_work_proto protoreflect.FileDescriptor
 
 const file_repairpb_work_proto_rawDesc = "" +
 	"\n" +
-	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\x91\x03\n" +
+	"\x13repairpb/work.proto\x12\x11nimbara.repair.v1\"\xe5\x02\n" +
 	"\x12ReportQueueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0esegment_counts\x18\x02 \x03(\x04R\rsegmentCounts\x12\x1f\n" +
@@ -1233,15 +1271,16 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"byteCounts\x12Z\n" +
 	"\rlease_ages_ms\x18\x04 \x03(\v26.nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntryR\vleaseAgesMs\x120\n" +
 	"\x14urgent_segment_count\x18\x05 \x01(\x04R\x12urgentSegmentCount\x12#\n" +
-	"\rinjured_bytes\x18\x06 \x01(\x04R\finjuredBytes\x12*\n" +
-	"\x11had_large_backlog\x18\a \x01(\bR\x0fhadLargeBacklog\x1a>\n" +
+	"\rinjured_bytes\x18\x06 \x01(\x04R\finjuredBytes\x1a>\n" +
 	"\x10LeaseAgesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"_\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
 	"\x13ReportQueueResponse\x12\x1c\n" +
 	"\n" +
-	"is_in_tail\x18\x01 \x01(\bR\bisInTail\x12*\n" +
-	"\x11has_large_backlog\x18\x02 \x01(\bR\x0fhasLargeBacklog\"\xb0\x02\n" +
+	"is_in_tail\x18\x01 \x01(\bR\bisInTail\"f\n" +
+	"\x0eSchedulerState\x12*\n" +
+	"\x11has_large_backlog\x18\x01 \x01(\bR\x0fhasLargeBacklog\x12(\n" +
+	"\x10max_extension_us\x18\x02 \x01(\x04R\x0emaxExtensionUs\"\xb0\x02\n" +
 	"\x10PlanBatchRequest\x12!\n" +
 	"\fmax_segments\x18\x01 \x01(\rR\vmaxSegments\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12$\n" +
@@ -1359,48 +1398,49 @@ func file_repairpb_work_proto_rawDescGZIP() []byte {
 	return file_repairpb_work_proto_rawDescData
 }
 
-var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_repairpb_work_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_repairpb_work_proto_goTypes = []any{
 	(*ReportQueueRequest)(nil),    // 0: nimbara.repair.v1.ReportQueueRequest
 	(*ReportQueueResponse)(nil),   // 1: nimbara.repair.v1.ReportQueueResponse
-	(*PlanBatchRequest)(nil),      // 2: nimbara.repair.v1.PlanBatchRequest
-	(*PlanBatchResponse)(nil),     // 3: nimbara.repair.v1.PlanBatchResponse
-	(*LeaseBytesRequest)(nil),     // 4: nimbara.repair.v1.LeaseBytesRequest
-	(*LeaseBytesResponse)(nil),    // 5: nimbara.repair.v1.LeaseBytesResponse
-	(*LeaseSegmentsRequest)(nil),  // 6: nimbara.repair.v1.LeaseSegmentsRequest
-	(*LeaseSegmentsResponse)(nil), // 7: nimbara.repair.v1.LeaseSegmentsResponse
-	(*Traffic)(nil),               // 8: nimbara.repair.v1.Traffic
-	(*RenewLeasesRequest)(nil),    // 9: nimbara.repair.v1.RenewLeasesRequest
-	(*RestoredLease)(nil),         // 10: nimbara.repair.v1.RestoredLease
-	(*RenewLeasesResponse)(nil),   // 11: nimbara.repair.v1.RenewLeasesResponse
-	(*SegmentLosses)(nil),         // 12: nimbara.repair.v1.SegmentLosses
-	(*CommitResultsRequest)(nil),  // 13: nimbara.repair.v1.CommitResultsRequest
-	(*SegmentResult)(nil),         // 14: nimbara.repair.v1.SegmentResult
-	(*CommitResultsResponse)(nil), // 15: nimbara.repair.v1.CommitResultsResponse
-	nil,                           // 16: nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
-	nil,                           // 17: nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
+	(*SchedulerState)(nil),        // 2: nimbara.repair.v1.SchedulerState
+	(*PlanBatchRequest)(nil),      // 3: nimbara.repair.v1.PlanBatchRequest
+	(*PlanBatchResponse)(nil),     // 4: nimbara.repair.v1.PlanBatchResponse
+	(*LeaseBytesRequest)(nil),     // 5: nimbara.repair.v1.LeaseBytesRequest
+	(*LeaseBytesResponse)(nil),    // 6: nimbara.repair.v1.LeaseBytesResponse
+	(*LeaseSegmentsRequest)(nil),  // 7: nimbara.repair.v1.LeaseSegmentsRequest
+	(*LeaseSegmentsResponse)(nil), // 8: nimbara.repair.v1.LeaseSegmentsResponse
+	(*Traffic)(nil),               // 9: nimbara.repair.v1.Traffic
+	(*RenewLeasesRequest)(nil),    // 10: nimbara.repair.v1.RenewLeasesRequest
+	(*RestoredLease)(nil),         // 11: nimbara.repair.v1.RestoredLease
+	(*RenewLeasesResponse)(nil),   // 12: nimbara.repair.v1.RenewLeasesResponse
+	(*SegmentLosses)(nil),         // 13: nimbara.repair.v1.SegmentLosses
+	(*CommitResultsRequest)(nil),  // 14: nimbara.repair.v1.CommitResultsRequest
+	(*SegmentResult)(nil),         // 15: nimbara.repair.v1.SegmentResult
+	(*CommitResultsResponse)(nil), // 16: nimbara.repair.v1.CommitResultsResponse
+	nil,                           // 17: nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
+	nil,                           // 18: nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
 }
 var file_repairpb_work_proto_depIdxs = []int32{
-	16, // 0: nimbara.repair.v1.ReportQueueRequest.lease_ages_ms:type_name -> nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
-	6,  // 1: nimbara.repair.v1.PlanBatchResponse.assignments:type_name -> nimbara.repair.v1.LeaseSegmentsRequest
-	8,  // 2: nimbara.repair.v1.RenewLeasesRequest.leases:type_name -> nimbara.repair.v1.Traffic
-	10, // 3: nimbara.repair.v1.RenewLeasesRequest.restored_lease:type_name -> nimbara.repair.v1.RestoredLease
-	17, // 4: nimbara.repair.v1.RenewLeasesResponse.revoked_segment_ids:type_name -> nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
-	12, // 5: nimbara.repair.v1.RenewLeasesResponse.losses:type_name -> nimbara.repair.v1.SegmentLosses
-	8,  // 6: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
-	14, // 7: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
+	17, // 0: nimbara.repair.v1.ReportQueueRequest.lease_ages_ms:type_name -> nimbara.repair.v1.ReportQueueRequest.LeaseAgesMsEntry
+	7,  // 1: nimbara.repair.v1.PlanBatchResponse.assignments:type_name -> nimbara.repair.v1.LeaseSegmentsRequest
+	9,  // 2: nimbara.repair.v1.RenewLeasesRequest.leases:type_name -> nimbara.repair.v1.Traffic
+	11, // 3: nimbara.repair.v1.RenewLeasesRequest.restored_lease:type_name -> nimbara.repair.v1.RestoredLease
+	18, // 4: nimbara.repair.v1.RenewLeasesResponse.revoked_segment_ids:type_name -> nimbara.repair.v1.RenewLeasesResponse.RevokedSegmentIdsEntry
+	13, // 5: nimbara.repair.v1.RenewLeasesResponse.losses:type_name -> nimbara.repair.v1.SegmentLosses
+	9,  // 6: nimbara.repair.v1.CommitResultsRequest.lease:type_name -> nimbara.repair.v1.Traffic
+	15, // 7: nimbara.repair.v1.CommitResultsRequest.results:type_name -> nimbara.repair.v1.SegmentResult
 	0,  // 8: nimbara.repair.v1.ScheduleService.ReportQueue:input_type -> nimbara.repair.v1.ReportQueueRequest
-	2,  // 9: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
-	4,  // 10: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
-	6,  // 11: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
-	9,  // 12: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
-	13, // 13: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
+	3,  // 9: nimbara.repair.v1.ScheduleService.PlanBatch:input_type -> nimbara.repair.v1.PlanBatchRequest
+	5,  // 10: nimbara.repair.v1.ScheduleService.LeaseBytes:input_type -> nimbara.repair.v1.LeaseBytesRequest
+	7,  // 11: nimbara.repair.v1.WorkService.LeaseSegments:input_type -> nimbara.repair.v1.LeaseSegmentsRequest
+	10, // 12: nimbara.repair.v1.WorkService.RenewLeases:input_type -> nimbara.repair.v1.RenewLeasesRequest
+	14, // 13: nimbara.repair.v1.WorkService.CommitResults:input_type -> nimbara.repair.v1.CommitResultsRequest
 	1,  // 14: nimbara.repair.v1.ScheduleService.ReportQueue:output_type -> nimbara.repair.v1.ReportQueueResponse
-	3,  // 15: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
-	5,  // 16: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
-	7,  // 17: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
-	11, // 18: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
-	15, // 19: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
+	4,  // 15: nimbara.repair.v1.ScheduleService.PlanBatch:output_type -> nimbara.repair.v1.PlanBatchResponse
+	6,  // 16: nimbara.repair.v1.ScheduleService.LeaseBytes:output_type -> nimbara.repair.v1.LeaseBytesResponse
+	8,  // 17: nimbara.repair.v1.WorkService.LeaseSegments:output_type -> nimbara.repair.v1.LeaseSegmentsResponse
+	12, // 18: nimbara.repair.v1.WorkService.RenewLeases:output_type -> nimbara.repair.v1.RenewLeasesResponse
+	16, // 19: nimbara.repair.v1.WorkService.CommitResults:output_type -> nimbara.repair.v1.CommitResultsResponse
 	14, // [14:20] is the sub-list for method output_type
 	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1419,7 +1459,7 @@ func file_repairpb_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repairpb_work_proto_rawDesc), len(file_repairpb_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -29,6 +29,7 @@ import (
 	"github.com/nimbara/nimbara/proto/eventpb"
 	"github.com/nimbara/nimbara/proto/gcpb"
 	"github.com/nimbara/nimbara/proto/ledgerpb"
+	"github.com/nimbara/nimbara/proto/repairpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/securitypb"
 	"github.com/nimbara/nimbara/proto/shardpb"
@@ -63,6 +64,7 @@ func (entry recordedEntry) decodeCommand(t *testing.T) proto.Message {
 			control.TagIncarnation: &restorepb.Command{},
 			control.TagEvents:      &eventpb.Command{},
 			control.TagSecurity:    &securitypb.Command{},
+			control.TagRepair:      &repairpb.SchedulerState{},
 		}[control.Tag(encoded[0])]
 		encoded = encoded[1:]
 	}

@@ -30,6 +30,7 @@ const (
 	TagGC          Tag = 'g'
 	TagEvents      Tag = 'e'
 	TagSecurity    Tag = 's'
+	TagRepair      Tag = 'r'
 )
 
 // Module is a deterministic part of the control state machine. Load and Apply are

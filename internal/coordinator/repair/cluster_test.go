@@ -20,6 +20,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coding/segment"
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
+	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/coordinator/repair"
 	"github.com/nimbara/nimbara/internal/coordinator/repair/schedule"
@@ -79,6 +80,8 @@ type testCluster struct {
 	areWorkersSaturated atomic.Bool
 	// servesReplicas makes checker.Config.ReadReplica find the store of each shard.
 	servesReplicas atomic.Bool
+	// areWorkersSuspended makes their work share 0.
+	areWorkersSuspended atomic.Bool
 	// spool is rebuild.Config.Spool.
 	spool rebuild.Spool
 	// worker is the last one that was started.
@@ -94,6 +97,18 @@ type testCluster struct {
 type testNode struct {
 	*piecetest.Node
 	row fleet.Node
+}
+
+type testFitness struct {
+	*fitness.Monitor
+	isSuspended *atomic.Bool
+}
+
+func (fitness testFitness) GetWorkShare() float64 {
+	if fitness.isSuspended.Load() {
+		return 0
+	}
+	return 1
 }
 
 type upload struct {
@@ -118,7 +133,12 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 		}
 		return scanner
 	}
+	controlState := control.NewState()
+	schedulerState := schedule.Register(controlState)
 	cluster.groups = replicationtest.NewGroups(shardCount, func(group ids.GroupID) replication.StateMachine {
+		if group == ids.ControlGroup {
+			return controlState
+		}
 		return metadata.NewStateMachine(metadata.StateMachineConfig{GetObserver: getObserver, Shard: group.Shard()})
 	})
 	cluster.maintainer = metadata.NewMaintainer(cluster.groups, cluster, logger)
@@ -146,6 +166,7 @@ func startCluster(t testing.TB, nodeCount, queueCapacity int) *testCluster {
 			}
 			return response, err
 		},
+		SchedulerState: schedulerState,
 		GetIncarnation: func() ids.Incarnation { return ids.Incarnation(cluster.incarnation.Load()) },
 	})
 	cluster.Register(cluster)
@@ -199,7 +220,7 @@ func (cluster *testCluster) startWorkerWithPool(poolConfig piecerpc.PoolConfig) 
 			Keys:             cluster.keys,
 			GetControlTime:   func() clustertime.Time { return replicationtest.StartTime },
 		}),
-		Fitness:       fitness.NewMonitor(fitness.Config{}),
+		Fitness:       testFitness{Monitor: fitness.NewMonitor(fitness.Config{}), isSuspended: &cluster.areWorkersSuspended},
 		MemoryBudget:  cmp.Or(cluster.workerMemoryBudget, 1<<30),
 		Spool:         cluster.spool,
 		Logger:        slog.New(slog.DiscardHandler),

@@ -168,9 +168,6 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 			Shard: uint32(term.shard), LeaseAgesMs: map[uint64]uint64{},
 			UrgentSegmentCount: uint64(demand.UrgentSegmentCount), InjuredBytes: uint64(demand.InjuredBytes),
 		}
-		if confirmedAt := service.largeBacklogAt.Load(); confirmedAt != nil {
-			request.HadLargeBacklog = time.Since(*confirmedAt) < schedule.BacklogLifetime
-		}
 		for worker, leaseAge := range *term.leaseAges.Load() {
 			request.LeaseAgesMs[uint64(worker)] = uint64(leaseAge.Milliseconds())
 		}
@@ -187,9 +184,6 @@ func (service *Service) reportQueue(ctx context.Context, term *shardTerm) {
 			continue
 		}
 		term.isInTail.Store(response.GetIsInTail())
-		if response.GetHasLargeBacklog() {
-			service.largeBacklogAt.Store(new(time.Now()))
-		}
 		reported = waiting
 		reportedAt = time.Now()
 	}

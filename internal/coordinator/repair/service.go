@@ -36,6 +36,8 @@ type Config struct {
 	Fleet   fleet.Source
 	Checker *checker.Checker
 	Keys    *order.Keyring
+	// SchedulerState is registered in the control group.
+	SchedulerState *schedule.State
 	// VisitCurrentReceipts, if not nil, is that of objectapi.Server. It changes only the cost of a commit.
 	VisitCurrentReceipts func(aliases []ids.NodeAlias, receipts []order.Receipt, accept func(index int))
 	// GetIncarnation returns the cluster incarnation, to which leases are bound.
@@ -76,8 +78,6 @@ type Service struct {
 	// terms is indexed by shard, and has nil for a shard with another leader.
 	terms        []atomic.Pointer[shardTerm]
 	commitWindow *commitWindow
-	// largeBacklogAt is when the scheduler last stated a large backlog, or nil. It restores that state in the next leader.
-	largeBacklogAt atomic.Pointer[time.Time]
 }
 
 // NewService returns a Service that serves while Run is active.
@@ -85,7 +85,7 @@ func NewService(config Config) *Service {
 	hasFailingRegion := func() bool { return len(config.Checker.GetAssessor().GetFailingRegions()) > 0 }
 	return &Service{
 		config:    config,
-		scheduler: schedule.NewService(config.Groups, config.Fleet, hasFailingRegion),
+		scheduler: schedule.NewService(config.Groups, config.SchedulerState, config.Fleet, hasFailingRegion),
 		terms:     make([]atomic.Pointer[shardTerm], config.Groups.GetShardCount()),
 
 		commitWindow: newCommitWindow(),

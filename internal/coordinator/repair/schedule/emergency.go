@@ -8,16 +8,20 @@ import (
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
-// BacklogLifetime is the time for which a large backlog outlasts the reports of it, so that a failover or a pause of
-// the leader does not end the emergency.
-const BacklogLifetime = time.Minute
+const (
+	// backlogLifetime is the time for which a large backlog outlasts the reports of it, so that a failover of a shard or a
+	// pause of the leader does not end the emergency.
+	backlogLifetime = time.Minute
+	// inheritedBacklogLifetime covers the first scans after a restart of all coordinators.
+	inheritedBacklogLifetime = 10 * time.Minute
+)
 
 // emergencyTracker applies bandwidth.Emergency to the reports of the shards. It is not safe for concurrent use.
 type emergencyTracker struct {
 	emergency bandwidth.Emergency
 	reports   map[ids.ShardID]demandReport
-	// hasBacklogEnded is set once this term has seen the end of a large backlog. The shards' memory is then outdated.
-	hasBacklogEnded bool
+	// Until inheritedUntil, injured segments continue the large backlog of the previous leader.
+	inheritedUntil time.Time
 	// nextOrdinaryBatchAt is when an emergency next permits a batch whose segments are not injured.
 	nextOrdinaryBatchAt time.Time
 }
@@ -27,12 +31,18 @@ type demandReport struct {
 	reportedAt time.Time
 }
 
-// recordReport takes repairpb.ReportQueueRequest.HadLargeBacklog.
-func (tracker *emergencyTracker) recordReport(shard ids.ShardID, report demandReport, hadLargeBacklog bool) {
-	tracker.reports[shard] = report
-	if hadLargeBacklog && report.demand.InjuredBytes > 0 && !tracker.hasBacklogEnded {
-		tracker.emergency.HasLargeBacklog = true
+// newEmergencyTracker takes the stored repairpb.SchedulerState.HasLargeBacklog.
+func newEmergencyTracker(hadLargeBacklog bool, now time.Time) emergencyTracker {
+	tracker := emergencyTracker{reports: map[ids.ShardID]demandReport{}}
+	if hadLargeBacklog {
+		tracker.inheritedUntil = now.Add(inheritedBacklogLifetime)
 	}
+	return tracker
+}
+
+// hasLargeBacklog returns the value to store for the next leader.
+func (tracker *emergencyTracker) hasLargeBacklog(now time.Time) bool {
+	return tracker.emergency.HasLargeBacklog || now.Before(tracker.inheritedUntil)
 }
 
 // updateEmergency reports whether repair.emergency_bandwidth_limit applies at now.
@@ -40,7 +50,7 @@ func (tracker *emergencyTracker) updateEmergency(values settings.Values, now tim
 	var sum bandwidth.Demand
 	for shard, report := range tracker.reports {
 		age := now.Sub(report.reportedAt)
-		if report.demand.InjuredBytes == 0 || age > BacklogLifetime {
+		if report.demand.InjuredBytes == 0 || age > backlogLifetime {
 			delete(tracker.reports, shard)
 			continue
 		}
@@ -49,9 +59,11 @@ func (tracker *emergencyTracker) updateEmergency(values settings.Values, now tim
 		}
 		sum.InjuredBytes += report.demand.InjuredBytes
 	}
-	hadLargeBacklog := tracker.emergency.HasLargeBacklog
+	if sum.InjuredBytes > 0 && now.Before(tracker.inheritedUntil) {
+		tracker.emergency.HasLargeBacklog = true
+		tracker.inheritedUntil = time.Time{}
+	}
 	tracker.emergency.ApplyDemand(sum, values)
-	tracker.hasBacklogEnded = tracker.hasBacklogEnded || (hadLargeBacklog && !tracker.emergency.HasLargeBacklog)
 	return tracker.emergency.IsActive()
 }
 

@@ -43,13 +43,13 @@ func TestLargeBacklogOutlastsAFailoverAndAPauseButNotItsEnd(t *testing.T) {
 	})
 	testcheck.RequireNoError(t, err)
 	now := time.Unix(0, 0)
-	tracker := emergencyTracker{reports: map[ids.ShardID]demandReport{}}
+	tracker := newEmergencyTracker(true, now)
 	for _, step := range []struct {
 		injuredBytes int64
 		age          time.Duration
 		expected     bool
 	}{{1, 0, true}, {1, 2 * ReportLifetime, true}, {0, 0, false}, {1, 0, false}} {
-		tracker.recordReport(0, demandReport{demand: bandwidth.Demand{InjuredBytes: step.injuredBytes}, reportedAt: now}, true)
+		tracker.reports[0] = demandReport{demand: bandwidth.Demand{InjuredBytes: step.injuredBytes}, reportedAt: now}
 		if actual := tracker.updateEmergency(values, now.Add(step.age)); actual != step.expected {
 			t.Errorf("after %+v the emergency is %t", step, actual)
 		}

@@ -1,6 +1,6 @@
 // Package schedule runs on the control leader. It orders repair work across shards
-// and leases the bytes of repair.bandwidth_limit to workers. It also sets the background rate. Its state is soft:
-// shards report again to a new leader within a second.
+// and leases the bytes of repair.bandwidth_limit to workers. It also sets the background rate. All of its state but
+// State is soft: shards report again to a new leader within a second.
 package schedule
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -39,6 +40,7 @@ type Service struct {
 	repairpb.UnimplementedCustomerLoadServiceServer
 	repairpb.UnimplementedRepairLoadServiceServer
 	groups replication.Groups
+	state  *State
 	fleet  fleet.Source
 	// hasFailingRegion reports whether the shards predict urgency. See ranking.Assessor.WithFailingRegions.
 	hasFailingRegion func() bool
@@ -53,6 +55,7 @@ type term struct {
 	leaseLock chan struct{}
 	allocator *bandwidth.Allocator
 	workers   workerRegistry
+	recorder  *stateRecorder
 
 	rateMutex sync.Mutex
 	rate      *RateController
@@ -69,8 +72,8 @@ type term struct {
 }
 
 // NewService returns a Service that serves while Run is active and leads.
-func NewService(groups replication.Groups, source fleet.Source, hasFailingRegion func() bool) *Service {
-	return &Service{groups: groups, fleet: source, hasFailingRegion: hasFailingRegion}
+func NewService(groups replication.Groups, state *State, source fleet.Source, hasFailingRegion func() bool) *Service {
+	return &Service{groups: groups, state: state, fleet: source, hasFailingRegion: hasFailingRegion}
 }
 
 // Register adds the service to registrar.
@@ -83,18 +86,26 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 
 // Run returns when ctx is canceled.
 func (service *Service) Run(ctx context.Context) {
-	service.groups.GetGroup(ids.ControlGroup).RunWhileLeader(ctx, func(leaderContext context.Context) {
-		service.term.Store(&term{
+	group := service.groups.GetGroup(ids.ControlGroup)
+	group.RunWhileLeader(ctx, func(leaderContext context.Context) {
+		inherited := service.state.record.Load()
+		started := &term{
 			ended:     leaderContext.Done(),
 			leaseLock: make(chan struct{}, 1),
-			allocator: bandwidth.NewAllocator(time.Now()),
+			allocator: bandwidth.NewAllocator(time.Now().Add(getMaxExtension(inherited))),
+			recorder:  newStateRecorder(group, inherited),
 			rate:      NewRateController(time.Now()),
 			planner:   NewPlanner(service.groups.GetShardCount()),
 			balancer:  newBacklogBalancer(),
-			emergency: emergencyTracker{reports: map[ids.ShardID]demandReport{}},
+			emergency: newEmergencyTracker(inherited.GetHasLargeBacklog(), time.Now()),
 			reported:  make(chan struct{}),
+		}
+		service.term.Store(started)
+		poll.RunAtEachTick(leaderContext, storeInterval, func() {
+			view, _ := service.fleet.GetView()
+			started.recorder.setLargeBacklog(started.hasLargeBacklog(view.Settings))
+			_ = started.recorder.storeState(leaderContext) // The next tick repeats it.
 		})
-		<-leaderContext.Done()
 		service.term.Store(nil)
 		backgroundRateGauge.Set(0)
 	})
@@ -147,19 +158,17 @@ func (service *Service) ReportQueue(
 	defer term.mutex.Unlock()
 	term.planner.SetHistogram(ids.ShardID(request.Shard), waiting, time.Now())
 	term.planner.SetLeaseAges(ids.ShardID(request.Shard), leaseAges)
-	term.emergency.recordReport(ids.ShardID(request.Shard), demandReport{
+	term.emergency.reports[ids.ShardID(request.Shard)] = demandReport{
 		demand: bandwidth.Demand{
 			UrgentSegmentCount: clampCount(request.UrgentSegmentCount), InjuredBytes: clampCount(request.InjuredBytes),
 		},
 		reportedAt: time.Now(),
-	}, request.HadLargeBacklog)
+	}
 	close(term.reported)
 	term.reported = make(chan struct{})
 	view, _ := service.fleet.GetView()
 	term.emergency.updateEmergency(view.Settings, time.Now())
-	return &repairpb.ReportQueueResponse{
-		IsInTail: term.isInTail(view.Settings, time.Now()), HasLargeBacklog: term.emergency.emergency.HasLargeBacklog,
-	}, nil
+	return &repairpb.ReportQueueResponse{IsInTail: term.isInTail(view.Settings, time.Now())}, nil
 }
 
 // clampCount converts a wire count, leaving room to add and multiply a few of them.
@@ -311,6 +320,9 @@ func (service *Service) LeaseBytes(
 		return nil, err
 	}
 	validFor := time.Since(receivedAt) + bandwidth.LeasePeriod
+	if err := term.recorder.coverExtension(ctx, extension); err != nil {
+		return nil, err
+	}
 	// A quorum confirms the leadership after the lease began, so a later leader's
 	// term began after it too.
 	err = replication.ConfirmLeadership(ctx, service.groups.GetGroup(ids.ControlGroup))
@@ -326,6 +338,13 @@ func (term *term) updateEmergency(values settings.Values) (isEmergency bool) {
 	term.mutex.Lock()
 	defer term.mutex.Unlock()
 	return term.emergency.updateEmergency(values, time.Now())
+}
+
+func (term *term) hasLargeBacklog(values settings.Values) bool {
+	term.mutex.Lock()
+	defer term.mutex.Unlock()
+	term.emergency.updateEmergency(values, time.Now())
+	return term.emergency.hasLargeBacklog(time.Now())
 }
 
 func (service *Service) waitForBytes(ctx context.Context, term *term, byteCount int64, extension time.Duration) error {
