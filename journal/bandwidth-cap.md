@@ -20,7 +20,7 @@ Only the last was built; the others were rejected by reasoning.
 
 A worker asks for at most 50 ms of the limit at a time, and must start those calls within 250 ms on
 its own monotonic clock, [plus its round trip](bugs/rebuild-3-distant-worker-gets-no-bandwidth.md). The control leader spaces the leases with a token bucket at 96% of the
-limit, and confirms its leadership with a quorum after each. A new leader waits 400 ms.
+limit, and confirms its leadership with a quorum after each. A new leader waits 400 ms, plus the longest round trip.
 
 The bucket alone admits 0.96 x (10 + 0.25 + 0.1) s of the limit plus one lease in a window, which
 is 99.9%. It was 95% until a storm of 64 MiB segments took 1.099 times bytes / limit, with no margin to its target. That bound fails when one piece exceeds 50 ms of the limit. I first planned to pace inside
@@ -70,8 +70,8 @@ sample are a tenth of the default, so the tail estimates are coarse.
 
 None of those three uses the emergency limit.
 
-- Ending the emergency once less than a day remains was rejected by calculation: the last tenth would take that day, and two regions 39 hours in all. The shards' coordinators
-  [carry that state](bugs/scale-8-failover-ends-emergency.md) to the next leader.
+- Ending the emergency once less than a day remains was rejected by calculation: the last tenth would take that day, and two regions 39 hours in all. The control group
+  [stores that state](bugs/scale-8-failover-ends-emergency.md) for the next leader.
 - A second allocator for moves and background repair was not built, because a worker's byte lease mixes all kinds of work. In an emergency the scheduler spaces their
   batches at the ordinary limit instead, which holds only on average.
 

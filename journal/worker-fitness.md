@@ -47,8 +47,9 @@ the control leader. It **suspends** itself if:
 
 - it reaches no node;
 - it reaches less than half as many nodes as another worker; or
-- its jobs succeed less than half as often as another worker's. Only failures from unanswered transfers count.
+- its jobs succeed less than half as often as another worker's. Only failures from unanswered transfers count, and only
+  [if the control leader reaches those nodes](bugs/scale-7-dead-nodes-suspend-healthy-workers.md).
 
-A suspended worker abandons its jobs, uses none of the bandwidth limit, fails `/ready` with the cause, and is named in the alert
+A suspended worker abandons its reads, [still sends its rebuilt pieces](bugs/K6-suspension-discards-rebuilt-pieces.md), fails `/ready` with the cause, and is named in the alert
 WorkerSuspended. After 10 s without the problem it returns with an eighth of its capacity, which doubles every
 5 s. Each relapse within 5 minutes doubles the 10 s, up to 5 minutes. If no other worker takes work, it returns at once.

@@ -4,4 +4,8 @@
 
 **Cause.** A window that is read ahead stores its error, and the reader returns that however old it is.
 
-**Open.** No fix has been tried. `TestDownloadOutlastsAnOutageThatOnlyItsReadAheadMet` is expected to fail.
+**Fix.** The reader loads such a window again when it reaches it, if the error is `ErrUnavailable`.
+
+**Test.** `TestDownloadOutlastsAnOutageThatOnlyItsReadAheadMet` fails without the fix.
+
+**Cost.** In a lasting outage, a download that has begun needs up to twice as long to fail.

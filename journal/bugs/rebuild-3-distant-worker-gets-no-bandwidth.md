@@ -12,4 +12,7 @@ because a stalled link would then exceed the limit by every lease in flight.
 covers the limit.
 
 **Cost.** In virtual time, a worker 700 ms away reaches 91 to 92% of the limit, and a near one 96%. The distant one leases 2.4 s of work ahead instead of 0.25 s.
-A new control leader does not know the extended leases of the last, so a failover can add one round trip's bytes to a window.
+
+**A regression of this fix.** A new control leader did not know the extended leases of the last, so a failover could add one round trip's bytes to a window. From feature
+version 5, a leader stores the longest extension, rounded up to 100 ms times a power of two, before it answers such a request. The next leader waits that much
+longer: 0.5 s in all with near workers, and 1.2 s with one that is 700 ms away. `TestNewLeaderLeasesNoBytesWhileAnExtendedLeaseIsValid` covers it.

@@ -4,4 +4,6 @@
 
 **Cause.** The memory of every piece of that write stays counted until it returns, so no further job fits.
 
-**Open.** No fix has been tried. `TestUrgentRepairContinuesWhileSpoolWritesHang` is expected to fail.
+**Fix.** After 5 s without progress, the delivery takes back every piece but the one being written. Those can be sent or dropped, as after a write error.
+
+**Test.** `TestUrgentRepairContinuesWhileTheSpoolHangs` fails without the fix.

@@ -4,4 +4,8 @@
 
 **Cause.** A read that times out counts as a canceled write, so no limit drops the piece, and the worker renews its lease.
 
-**Open.** No fix has been tried. `TestUrgentRepairContinuesWhileSpoolReadsHang` is expected to fail.
+**Fix.** Once no read has finished for 10 s, a write whose read times out drops the spooled pieces of its segment, which is then read again. Nothing more is
+spooled meanwhile. The pieces of an unrecoverable segment stay, since the disk may return. Dropping the whole spool at once was rejected, because a
+hard disk can pause for that long.
+
+**Tests.** `TestUrgentRepairContinuesWhileTheSpoolHangs` fails without the fix. `TestHungSpoolReadsDropNoPieceOfAnUnrecoverableSegment` covers the exception.

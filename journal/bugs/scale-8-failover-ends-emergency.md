@@ -4,8 +4,9 @@
 
 **Cause.** Only the leader's memory had the fact that the backlog had exceeded a day. Reports that were 3 s late also cleared it.
 
-**Fix.** The leader states it to each reporting shard, and the shards' coordinators repeat it for a minute, also to the next leader. A late report keeps it as long.
+**First fix.** The shards' coordinators repeated the fact to the next leader. A restart of all of them still ended the emergency.
 
-**Test.** `TestLargeBacklogOutlastsAFailoverAndAPauseButNotItsEnd` fails without the fix.
+**Fix.** From feature version 5, the leader stores the fact in the control group. The next one applies it to the first injured segments that shards report within
+10 minutes. A late report keeps it for a minute.
 
-**What remains.** The fact is not replicated, so a restart of all coordinators at once still ends the emergency once under a day of work is left.
+**Tests.** `TestLargeBacklogOutlastsARestartOfAllCoordinatorsButNotItsEnd`, `TestLargeBacklogOutlastsAFailoverAndAPauseButNotItsEnd`.

@@ -45,3 +45,23 @@ func (call *call) dialNode() error {
 		}
 	}
 }
+
+// yieldConnection takes a call that has been replaced, and ends it if it is a read whose connection a substitute may be
+// waiting for. A read ends only one request of each holder, so it also finishes if it needs the slow ones. The session's
+// mutex is held.
+func (call *call) yieldConnection() {
+	if call.direction != directionRead || !call.session.scheduler.config.Pool.IsSaturated() {
+		return
+	}
+	hasYielded := false
+	for _, request := range call.requests {
+		hasYielded = hasYielded || request.read.holderStates[request.holderIndex].hasYielded
+	}
+	if hasYielded {
+		return
+	}
+	for _, request := range call.requests {
+		request.read.holderStates[request.holderIndex].hasYielded = true
+	}
+	call.observeOrCancel()
+}

@@ -70,3 +70,27 @@ func TestCallsWaitForAConnectionOrADescriptor(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowHoldersKeepNoConnectionFromTheirSubstitutes(t *testing.T) {
+	runWithFleet(t, ids.TotalPieces, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(3 << 20)
+		config := cluster.newSchedulerConfig(nil)
+		config.Pool = piecerpc.NewPool(piecerpc.PoolConfig{Dial: cluster.network.dialNode, MaxConnections: 32})
+		t.Cleanup(config.Pool.Close)
+		scheduler := transfer.NewScheduler(config)
+		timeReads(t, scheduler, foreground, stored.newReads(cluster.holders[:32], ids.RequiredPieces)...)
+		for _, link := range cluster.links[:48] {
+			link.setRate(2000)
+		}
+		var downloads sync.WaitGroup
+		for range 4 {
+			downloads.Go(func() {
+				for range 2 {
+					duration := timeReads(t, scheduler, foreground, stored.newReads(cluster.holders, ids.RequiredPieces)...)
+					checkAtMost(t, "the virtual time of a read with 48 trickling holders", duration, 6*time.Second)
+				}
+			})
+		}
+		downloads.Wait()
+	})
+}

@@ -21,6 +21,13 @@ const (
 	resampleDivisor = 8
 )
 
+// getObservationWeight returns the part of Scheduler.observations that one takes, so that they leave three quarters of
+// the connections to the calls that are needed.
+func (scheduler *Scheduler) getObservationWeight() int64 {
+	maxCount := max(scheduler.config.Pool.GetMaxConnections()/4, 1)
+	return int64((maxObservationCount + maxCount - 1) / maxCount)
+}
+
 // observationState admits one observation at a time, of the calls of a lane or of the dials of a link.
 type observationState struct {
 	isActive  atomic.Bool
@@ -36,7 +43,7 @@ func (scheduler *Scheduler) tryStartObservation(state *observationState) bool {
 	if wasActive {
 		return false
 	}
-	isAdmitted := scheduler.observations.TryAcquire(1)
+	isAdmitted := scheduler.observations.TryAcquire(scheduler.getObservationWeight())
 	state.isActive.Store(isAdmitted)
 	return isAdmitted
 }
@@ -44,7 +51,7 @@ func (scheduler *Scheduler) tryStartObservation(state *observationState) bool {
 func (scheduler *Scheduler) endObservation(state *observationState, isServed bool) {
 	state.wasServed.Store(isServed)
 	state.isActive.Store(false)
-	scheduler.observations.Release(1)
+	scheduler.observations.Release(scheduler.getObservationWeight())
 }
 
 func (call *call) getObservationState() *observationState {

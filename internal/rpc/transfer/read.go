@@ -136,6 +136,8 @@ type holderState struct {
 	stallCount uint8
 	// hasTimedOut is set once a request has gone unanswered on a congested downlink.
 	hasTimedOut bool
+	// hasYielded is set once yieldConnection has ended a request.
+	hasYielded bool
 }
 
 // SplitStripes divides stripes at the multiples of RangeStripeCount, where proofs are shortest.

@@ -164,7 +164,9 @@ func (session *Session) reviewCall(call *call, plan *plan) {
 	session.detectOverdue(call, forecast, plan.now)
 	session.detectStall(call, forecast, plan.now)
 	switch {
-	case call.isReplaced, call.isCheaperToAwait(forecast.remaining, plan.now):
+	case call.isReplaced:
+		call.yieldConnection()
+	case call.isCheaperToAwait(forecast.remaining, plan.now):
 	case call.direction == directionRead:
 		session.dialSpareHolder(call, plan)
 		session.replaceSlowRead(call, forecast, plan)
