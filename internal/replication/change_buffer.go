@@ -24,10 +24,12 @@ const (
 	subscriptionDuration = time.Hour
 	// startupSubscriptionDuration covers the replay of the logs, from which a backup continues after all replicas have crashed.
 	startupSubscriptionDuration = 20 * time.Second
-	// changePageBytes is exceeded by at most one entry in a response of ReadChanges.
+	// changePageBytes is exceeded by at most one entry in a response of ReadChanges. A larger entry is sent in fragments.
 	changePageBytes = 1 << 20
-	// maxEntryChangeBytes keeps that response below the limit of a gRPC message.
-	maxEntryChangeBytes = MaxMessageSize / 2
+	// maxWholeEntryBytes keeps the response to a backup of release v0.4.0, which takes no fragments, below the limit of a gRPC message.
+	maxWholeEntryBytes = MaxMessageSize / 2
+	// An entry above minCompactedBytes keeps only its last write of each key. A batch deletion can move one row 1,000 times.
+	minCompactedBytes = 64 << 10
 )
 
 // changeBuffer holds the rows that the latest commands of the local replicas have written, while a backup has
@@ -134,8 +136,20 @@ func (transaction *recordingTransaction) recordChange(change kv.Change) {
 	entry.rows = kv.AppendChange(entry.rows, change)
 }
 
+func (recorder *changeRecorder) compactLargeEntries() {
+	if recorder.recording == nil {
+		return
+	}
+	for index, entry := range recorder.recording.entries {
+		if len(entry.rows) > minCompactedBytes {
+			recorder.recording.entries[index].rows = kv.CompactChanges(entry.rows)
+		}
+	}
+}
+
 // addBatch follows the commit of the recorder's transaction, which resulted in state.
 func (buffer *changeBuffer) addBatch(id ids.GroupID, recorder *changeRecorder, state *pb.AppliedState) {
+	recorder.compactLargeEntries()
 	buffer.mutex.Lock()
 	defer buffer.mutex.Unlock()
 	group := &buffer.groups[id]
@@ -151,9 +165,7 @@ func (buffer *changeBuffer) addBatch(id ids.GroupID, recorder *changeRecorder, s
 		return
 	}
 	for _, entry := range recorder.recording.entries {
-		if len(entry.rows) > maxEntryChangeBytes {
-			buffer.dropEntries(group, entry.index)
-		} else if len(entry.rows) > 0 {
+		if len(entry.rows) > 0 {
 			group.entries = append(group.entries, entry)
 			buffer.arrivals = append(buffer.arrivals, id)
 			buffer.byteCount += entry.getSize()
@@ -196,7 +208,7 @@ func (buffer *changeBuffer) resetGroup(id ids.GroupID, state *pb.AppliedState) {
 }
 
 // readRange returns the rows of the first entries in requested, and the index up to which they are complete.
-// That is 0 if the buffer lacks the start of the range.
+// That is 0 if the buffer lacks the start of the range, and the start of the range if rows is a fragment.
 func (buffer *changeBuffer) readRange(requested *pb.ChangeRange, byteLimit int) (rows [][]byte, throughIndex uint64) {
 	buffer.mutex.Lock()
 	defer buffer.mutex.Unlock()
@@ -213,6 +225,12 @@ func (buffer *changeBuffer) readRange(requested *pb.ChangeRange, byteLimit int) 
 		if entry.index > throughIndex {
 			break
 		}
+		if len(entry.rows) > changePageBytes {
+			if len(rows) > 0 {
+				return rows, entry.index - 1
+			}
+			return entry.readFragment(requested)
+		}
 		rows = append(rows, entry.rows)
 		byteLimit -= len(entry.rows)
 		if byteLimit <= 0 {
@@ -220,6 +238,19 @@ func (buffer *changeBuffer) readRange(requested *pb.ChangeRange, byteLimit int) 
 		}
 	}
 	return rows, throughIndex
+}
+
+// readFragment is readRange for a large entry at the start of requested.
+func (entry bufferedEntry) readFragment(requested *pb.ChangeRange) (rows [][]byte, throughIndex uint64) {
+	offset := requested.GetEntryOffset()
+	if offset >= uint64(len(entry.rows)) || requested.EntryOffset == nil && len(entry.rows) > maxWholeEntryBytes {
+		return nil, 0
+	}
+	remainder := entry.rows[offset:]
+	if requested.EntryOffset == nil || len(remainder) <= changePageBytes {
+		return [][]byte{remainder}, entry.index
+	}
+	return [][]byte{remainder[:changePageBytes]}, requested.After.Index
 }
 
 // IsSameHistory reports whether position and state are of one log, which no restore or override separates.
@@ -237,8 +268,10 @@ func (server adminServer) ReadChanges(_ context.Context, request *pb.ReadChanges
 				rpcerror.ErrInvalidArgument, after, len(server.host.groups))
 		}
 		rows, throughIndex := server.host.changes.readRange(requested, remainingBytes)
-		if throughIndex > after.Index {
-			changes := &pb.GroupChanges{Group: after.Group, ThroughIndex: throughIndex, Rows: slices.Concat(rows...)}
+		if throughIndex > after.Index || len(rows) > 0 {
+			changes := &pb.GroupChanges{
+				Group: after.Group, ThroughIndex: throughIndex, Rows: slices.Concat(rows...), IsFragment: throughIndex == after.Index,
+			}
 			response.Changes = append(response.Changes, changes)
 			remainingBytes -= len(changes.Rows)
 		}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/kv"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -87,12 +88,16 @@ func (fetcher *ChangeFetcher) fetchFromAny(ctx context.Context, source string, r
 
 // fetchFrom repeats the call while it makes progress, and returns the groups that remain incomplete.
 func (fetcher *ChangeFetcher) fetchFrom(ctx context.Context, name string, ranges []ChangeRange) ([]ids.GroupID, error) {
+	// fragments has the start of each group's next entry.
+	fragments := map[uint32][]byte{}
 	for {
 		request := &pb.ReadChangesRequest{}
 		var incompleteGroups []ids.GroupID
 		for _, requested := range ranges {
 			if requested.After.Index < requested.ThroughIndex {
-				request.Ranges = append(request.Ranges, &pb.ChangeRange{After: requested.After, ThroughIndex: requested.ThroughIndex})
+				request.Ranges = append(request.Ranges, &pb.ChangeRange{
+					After: requested.After, ThroughIndex: requested.ThroughIndex, EntryOffset: new(uint64(len(fragments[requested.After.Group]))),
+				})
 				incompleteGroups = append(incompleteGroups, ids.GroupID(requested.After.Group))
 			}
 		}
@@ -103,7 +108,7 @@ func (fetcher *ChangeFetcher) fetchFrom(ctx context.Context, name string, ranges
 		response, err := pb.NewCoordinatorAdminClient(fetcher.Coordinators[name]).ReadChanges(callContext, request)
 		cancel()
 		if err == nil {
-			err = fetcher.storeChanges(request.Ranges, response.Changes)
+			err = fetcher.storeChanges(request.Ranges, joinFragments(fragments, response.Changes))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read the changes of coordinator %s: %w", name, err)
@@ -114,6 +119,40 @@ func (fetcher *ChangeFetcher) fetchFrom(ctx context.Context, name string, ranges
 	}
 }
 
+// joinFragments adds the fragments in received to fragments, and returns the complete entries.
+func joinFragments(fragments map[uint32][]byte, received []*pb.GroupChanges) (complete []*pb.GroupChanges) {
+	for _, changes := range received {
+		if earlier, hasEarlier := fragments[changes.Group]; hasEarlier {
+			changes.Rows = append(earlier, changes.Rows...)
+			delete(fragments, changes.Group)
+		}
+		if changes.IsFragment {
+			fragments[changes.Group] = changes.Rows
+		} else {
+			complete = append(complete, changes)
+		}
+	}
+	return complete
+}
+
+// storeRows passes rows to Store in parts that exceed changePageBytes by at most one row.
+func (fetcher *ChangeFetcher) storeRows(group ids.GroupID, rows []byte) error {
+	for len(rows) > 0 {
+		remainder := rows
+		for len(remainder) > 0 && len(rows)-len(remainder) < changePageBytes {
+			var err error
+			if _, remainder, err = kv.ParseChange(remainder); err != nil {
+				return fmt.Errorf("changes of group %s: %w", group, err)
+			}
+		}
+		if err := fetcher.Store(group, rows[:len(rows)-len(remainder)]); err != nil {
+			return err
+		}
+		rows = remainder
+	}
+	return nil
+}
+
 func (fetcher *ChangeFetcher) storeChanges(ranges []*pb.ChangeRange, received []*pb.GroupChanges) error {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
@@ -122,8 +161,8 @@ func (fetcher *ChangeFetcher) storeChanges(ranges []*pb.ChangeRange, received []
 		if index < 0 || changes.ThroughIndex <= ranges[index].After.Index || changes.ThroughIndex > ranges[index].ThroughIndex {
 			return fmt.Errorf("index %d of group %d is in no requested range", changes.ThroughIndex, changes.Group)
 		}
-		if fetcher.storeError == nil && len(changes.Rows) > 0 {
-			fetcher.storeError = fetcher.Store(ids.GroupID(changes.Group), changes.Rows)
+		if fetcher.storeError == nil {
+			fetcher.storeError = fetcher.storeRows(ids.GroupID(changes.Group), changes.Rows)
 		}
 		if fetcher.storeError != nil {
 			return fetcher.storeError

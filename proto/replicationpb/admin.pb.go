@@ -1470,8 +1470,10 @@ func (x *ReadChangesRequest) GetRanges() []*ChangeRange {
 type ChangeRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last entry that the caller has.
-	After         *ViewPosition `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	ThroughIndex  uint64        `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	After        *ViewPosition `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	ThroughIndex uint64        `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	// The bytes that the caller has of the next entry with rows. If it is absent, the caller needs whole entries.
+	EntryOffset   *uint64 `protobuf:"varint,3,opt,name=entry_offset,json=entryOffset,proto3,oneof" json:"entry_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1518,13 @@ func (x *ChangeRange) GetAfter() *ViewPosition {
 func (x *ChangeRange) GetThroughIndex() uint64 {
 	if x != nil {
 		return x.ThroughIndex
+	}
+	return 0
+}
+
+func (x *ChangeRange) GetEntryOffset() uint64 {
+	if x != nil && x.EntryOffset != nil {
+		return *x.EntryOffset
 	}
 	return 0
 }
@@ -1570,8 +1579,10 @@ type GroupChanges struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Group        uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	ThroughIndex uint64                 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
-	// The writes in the order of their execution, as kv.AppendChange encodes them.
-	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The writes in the order of their execution, as kv.AppendChange encodes them. A large entry has only its last write of each key.
+	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// rows is a part of one entry, which is the same on all replicas, and not its end. through_index is then that of ChangeRange.after.
+	IsFragment    bool `protobuf:"varint,4,opt,name=is_fragment,json=isFragment,proto3" json:"is_fragment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1636,13 @@ func (x *GroupChanges) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *GroupChanges) GetIsFragment() bool {
+	if x != nil {
+		return x.IsFragment
+	}
+	return false
 }
 
 type ChangeMembershipRequest_Add struct {
@@ -2160,16 +2178,20 @@ const file_replicationpb_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12=\n" +
 	"\x05value\x18\x02 \x01(\v2'.nimbara.replication.v1.MarkCutResponseR\x05value:\x028\x01\"Q\n" +
 	"\x12ReadChangesRequest\x12;\n" +
-	"\x06ranges\x18\x01 \x03(\v2#.nimbara.replication.v1.ChangeRangeR\x06ranges\"n\n" +
+	"\x06ranges\x18\x01 \x03(\v2#.nimbara.replication.v1.ChangeRangeR\x06ranges\"\xa7\x01\n" +
 	"\vChangeRange\x12:\n" +
 	"\x05after\x18\x01 \x01(\v2$.nimbara.replication.v1.ViewPositionR\x05after\x12#\n" +
-	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"U\n" +
+	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12&\n" +
+	"\fentry_offset\x18\x03 \x01(\x04H\x00R\ventryOffset\x88\x01\x01B\x0f\n" +
+	"\r_entry_offset\"U\n" +
 	"\x13ReadChangesResponse\x12>\n" +
-	"\achanges\x18\x01 \x03(\v2$.nimbara.replication.v1.GroupChangesR\achanges\"]\n" +
+	"\achanges\x18\x01 \x03(\v2$.nimbara.replication.v1.GroupChangesR\achanges\"~\n" +
 	"\fGroupChanges\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12#\n" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows2\xb2\a\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x1f\n" +
+	"\vis_fragment\x18\x04 \x01(\bR\n" +
+	"isFragment2\xb2\a\n" +
 	"\x10CoordinatorAdmin\x12v\n" +
 	"\x14GetReplicationStatus\x123.nimbara.replication.v1.GetReplicationStatusRequest\x1a).nimbara.replication.v1.ReplicationStatus\x12u\n" +
 	"\x10ChangeMembership\x12/.nimbara.replication.v1.ChangeMembershipRequest\x1a0.nimbara.replication.v1.ChangeMembershipResponse\x12u\n" +
@@ -2318,6 +2340,7 @@ func file_replicationpb_admin_proto_init() {
 		(*SnapshotStep_DumpGroup)(nil),
 		(*SnapshotStep_Hold_)(nil),
 	}
+	file_replicationpb_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

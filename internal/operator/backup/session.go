@@ -23,6 +23,8 @@ import (
 const (
 	// roundInterval leaves time for a failover and a repeated round within archive.MaxPointInterval.
 	roundInterval = 2 * time.Second
+	// A round with over busyRoundBytes of changes is followed by the next at once, before they overflow a coordinator's buffer.
+	busyRoundBytes = 32 << 20
 	// retryDelayDivisor is the part of the timeout after which a failed round is repeated.
 	retryDelayDivisor = 8
 	// The timeout of a round's calls doubles after each failureCountPerTimeout failed rounds, and halves after a
@@ -160,9 +162,12 @@ func (current *session) inspectArchive() error {
 
 // runRound returns an error only if the archive has failed.
 func (current *session) runRound(ctx context.Context) (nextRoundAt time.Time, err error) {
-	startedAt := time.Now()
+	startedAt, startOffset := time.Now(), current.writer.GetEnd()
 	failure, err := current.addCheckpoint(ctx)
 	current.archivedPositions.Store(new(current.listArchivedPositions()))
+	if err == nil && failure == nil && current.writer.GetEnd()-startOffset > busyRoundBytes {
+		return time.Now(), nil
+	}
 	if err != nil || failure == nil {
 		return startedAt.Add(roundInterval), err
 	}
@@ -320,7 +325,7 @@ func (current *session) appendChanges(ctx context.Context, cluster *clusterView,
 		}
 	}
 	if len(lostGroups) > 0 {
-		current.Logger.Info("the next changes of some groups are too large or no longer buffered, so they are dumped again",
+		current.Logger.Info("the next changes of some groups are too large for --max-size or no longer buffered, so they are dumped again",
 			"group_count", len(lostGroups))
 	}
 	return clusterError, archiveError

@@ -1,8 +1,11 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 )
 
 // ErrMalformedChange reports bytes that AppendChange did not produce.
@@ -43,4 +46,26 @@ func ParseChange(encoded []byte) (change Change, remainder []byte, err error) {
 	}
 	end := keySize + valueSize
 	return Change{Key: encoded[:keySize], Value: encoded[keySize:end], IsDeletion: valueField == 0}, encoded[end:], nil
+}
+
+// CompactChanges returns the last change of each key in encoded, a valid sequence from AppendChange, in the order of the keys.
+func CompactChanges(encoded []byte) []byte {
+	type encodedChange struct{ key, encoded []byte }
+	var changes []encodedChange
+	for len(encoded) > 0 {
+		change, remainder, err := ParseChange(encoded)
+		if err != nil {
+			panic(fmt.Sprintf("the last %d bytes of a sequence of changes: %v", len(encoded), err))
+		}
+		changes = append(changes, encodedChange{change.Key, encoded[:len(encoded)-len(remainder)]})
+		encoded = remainder
+	}
+	slices.SortStableFunc(changes, func(left, right encodedChange) int { return bytes.Compare(left.key, right.key) })
+	var kept [][]byte
+	for index, change := range changes {
+		if index == len(changes)-1 || !bytes.Equal(change.key, changes[index+1].key) {
+			kept = append(kept, change.encoded)
+		}
+	}
+	return slices.Concat(kept...)
 }
