@@ -36,6 +36,21 @@ func TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize(t *testing.T) {
 	}
 }
 
+func TestCorrectionOfTheWallClocksExcusesNoLaterStep(t *testing.T) {
+	const day = 24 * time.Hour
+	control := newFixture(t, 0)
+	for _, offset := range []time.Duration{0, -10 * day, -5 * day, 0} { // The clocks of the cluster's creation were ahead.
+		now := control.group.GetTime()
+		control.expectResult(nil, &pb.RecordWallTime{Since: int64(now), WallUnixNanos: int64(now.Add(offset))})
+		control.group.AdvanceTime(time.Hour)
+	}
+	for delay, expected := range map[time.Duration]time.Duration{0: -10 * day, 9 * day: -10 * day, 10 * day: 0} {
+		if actual := control.state.GetTrustedClockOffset(control.group.GetTime().Add(delay)); actual != expected {
+			t.Errorf("the trusted offset after %s is %s, expected %s", delay, actual, expected)
+		}
+	}
+}
+
 func TestSeveralStepsOfTheWallClocksAreTrustedOnlyAfterTheirSum(t *testing.T) {
 	const stepCount = 12
 	control := newFixture(t, 0)

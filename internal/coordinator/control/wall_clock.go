@@ -14,6 +14,9 @@ import (
 // minOffsetChange exceeds the usual delay between reading the wall clock and appending the entry.
 const minOffsetChange = 100 * time.Millisecond
 
+// earliestPossibleDate precedes the first release by a year. An earlier date is that of a clock that has been reset.
+var earliestPossibleDate = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // wallClock maps control time, which stops without a leader, to dates.
 type wallClock struct {
 	table recordTable[int64, *controlpb.ClockOffset]
@@ -49,24 +52,28 @@ func (state *State) ToWallTime(controlTime int64) int64 {
 // once the clocks have kept it for as long as its size. That includes an outage, whose record equals that of clocks
 // that return wrong from a restart.
 func (state *State) GetTrustedClockOffset(now clustertime.Time) time.Duration {
-	// untrustedSize is the sum of the changes that count from trustedAt. A correction cancels an error of either sign.
-	var offset, untrustedSize time.Duration
+	// untrustedSize is the sum of the increases that count from trustedAt. A decrease cancels them, but no later one.
+	var offset, latestOffset, untrustedSize time.Duration
 	var trustedAt clustertime.Time
 	for _, record := range *cmp.Or(state.wallClock.offsets.Load(), &[]*controlpb.ClockOffset{}) {
+		latestOffset = time.Duration(record.Offset)
+		if record.Since+record.Offset < earliestPossibleDate.UnixNano() {
+			continue // The correction of such clocks would be distrusted for decades.
+		}
 		since := clustertime.Time(record.Since)
 		if since >= trustedAt {
 			untrustedSize = 0
 		}
-		difference := time.Duration(record.Offset) - offset
-		offset = time.Duration(record.Offset)
-		untrustedSize += difference
+		difference := latestOffset - offset
+		offset = latestOffset
+		untrustedSize = max(untrustedSize+difference, 0)
 		// Each change extends the period by its own size, so the small change of a failover does not restart a long period.
-		trustedAt = min(max(trustedAt, since).Add(difference.Abs()), since.Add(untrustedSize.Abs()))
+		trustedAt = min(max(trustedAt, since).Add(difference.Abs()), since.Add(untrustedSize))
 	}
-	if now >= trustedAt {
-		return offset
+	if now < trustedAt {
+		offset -= untrustedSize
 	}
-	return offset - max(untrustedSize, 0)
+	return min(offset, latestOffset)
 }
 
 func (change *Change) recordWallTime(command *controlpb.RecordWallTime) {
