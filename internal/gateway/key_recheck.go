@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/versity/versitygw/auth"
+)
+
+// keyRecheckInterval plus credentialTTL bounds the time for which a request outlasts its access key.
+const keyRecheckInterval = 10 * time.Second
+
+// closeAfterRevocation closes connection once accessKey is revoked or has expired, unless stop has returned. A request
+// that waits for its client calls no coordinator, and would keep its part of the account's share.
+func (cache *credentialCache) closeAfterRevocation(accessKey string, connection io.Closer) (stop func()) {
+	var mutex sync.Mutex
+	var timer *time.Timer // It is nil after stop.
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(keyRecheckInterval, func() {
+		_, err := cache.getCredential(accessKey)
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case timer == nil:
+		case errors.Is(err, auth.ErrNoSuchUser):
+			_ = connection.Close() // The request's next read or write fails.
+		default:
+			timer.Reset(keyRecheckInterval)
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
