@@ -128,6 +128,9 @@ func TestGateway(t *testing.T) {
 				"LeakedKeyCannotBlockItsRevocation":     testLeakedKeyCannotBlockItsRevocation,
 				"AccountCallsNeedTheirPermission":       testAccountCallsNeedTheirPermission,
 				"DeletesCompareSizeAndDate":             testDeletesCompareSizeAndDate,
+				"VersioningIsReportedAsItWasSet":        testVersioningIsReportedAsItWasSet,
+				"RateLimitAdmitsTheCopyOfAnIdleAccount": testRateLimitAdmitsTheCopyOfAnIdleAccount,
+				"CallsWithoutEffectNeedPermissions":     testCallsWithoutAnEffectNeedTheirPermissions,
 				"TagsAreOrderedByName":                  testTagsAreOrderedByName,
 			} {
 				t.Run(name, func(t *testing.T) {

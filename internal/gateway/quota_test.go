@@ -61,6 +61,15 @@ func testVersionsCountTowardTheQuota(t *testing.T, f *fixture) {
 	f.fetchHeaders(t, http.MethodDelete, "/object?versionId="+markerID, http.StatusNoContent)
 }
 
+func testRateLimitAdmitsTheCopyOfAnIdleAccount(t *testing.T, f *fixture) {
+	accountName := *f.bucket
+	f = f.withQuota(t)
+	f.put(t, "source", nil)
+	_, err := f.cluster.Admin.UpdateAccount(t.Context(), accountName, admin.AccountChanges{RequestsPerSecond: new(uint32(1))})
+	testcheck.RequireNoError(t, err)
+	f.checkStatus(t, f.newRequest(t, http.MethodPut, "/copy", nil, "X-Amz-Copy-Source", *f.bucket+"/source"), http.StatusOK)
+}
+
 func testMetadataCountsTowardTheQuota(t *testing.T, f *fixture) {
 	f = f.withQuota(t)
 	waitForRefusal := func() { waitForQuota(t, func() error { return f.tryPut(t, "empty", nil) }) }

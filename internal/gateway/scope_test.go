@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -123,6 +124,33 @@ func testEachCallNeedsExactlyItsPermissions(t *testing.T, plain *fixture) {
 	deletion := client.Deletion{Key: "key", VersionID: newVersion(governance), BypassGovernance: true}
 	if err := owner.DeleteObject(ctx, bucket, deletion).Err; !errors.Is(err, client.ErrObjectLocked) {
 		t.Errorf("the bypass of a key without listed permissions returned %v, expected %v", err, client.ErrObjectLocked)
+	}
+}
+
+func testCallsWithoutAnEffectNeedTheirPermissions(t *testing.T, f *fixture) {
+	f.put(t, "key", nil)
+	upload, err := f.s3.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")})
+	testcheck.RequireNoError(t, err)
+	for _, test := range []struct{ permissions, method, target string }{
+		{"list,write", http.MethodGet, "/key?uploadId=" + *upload.UploadId},
+		{"list", http.MethodGet, "?max-keys=0"},
+		{"list", http.MethodGet, "?list-type=2&max-keys=0"},
+		{"list", http.MethodGet, "?versions=&max-keys=0"},
+		{"list", http.MethodGet, "?uploads=&max-uploads=0"},
+		{"write", http.MethodPut, "/key?acl="},
+		{"configure", http.MethodPut, "?acl="},
+	} {
+		checkStatus := func(expected int, permissions ...string) {
+			t.Helper()
+			scoped := f.withPermissions(t, permissions...)
+			scoped.checkStatus(t, scoped.newRequest(t, test.method, test.target, nil, "X-Amz-Acl", "private"), expected)
+		}
+		sufficient := strings.Split(test.permissions, ",")
+		for _, permission := range sufficient {
+			checkStatus(http.StatusOK, permission)
+		}
+		isSufficient := func(name string) bool { return slices.Contains(sufficient, name) }
+		checkStatus(http.StatusForbidden, slices.DeleteFunc(accesskey.ListPermissionNames(), isSufficient)...)
 	}
 }
 

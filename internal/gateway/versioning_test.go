@@ -286,6 +286,16 @@ func testInvalidVersioningRequestsAreRefused(t *testing.T, f *fixture) {
 	}
 }
 
+func testVersioningIsReportedAsItWasSet(t *testing.T, f *fixture) {
+	configuration := types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled, MFADelete: types.MFADeleteDisabled}
+	_, err := f.s3.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{Bucket: f.bucket, VersioningConfiguration: &configuration})
+	testcheck.RequireNoError(t, err)
+	output, err := f.s3.GetBucketVersioning(t.Context(), &s3.GetBucketVersioningInput{Bucket: f.bucket})
+	testcheck.RequireNoError(t, err)
+	checkEqual(t, "Status", output.Status, configuration.Status)
+	checkEqual(t, "MFADelete", output.MFADelete, types.MFADeleteStatusDisabled)
+}
+
 func testRequestIDIsSentOnce(t *testing.T, f *fixture) {
 	f.put(t, "object", nil)
 	for path, status := range map[string]int{
