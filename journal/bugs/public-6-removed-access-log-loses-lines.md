@@ -4,4 +4,9 @@
 
 **Cause.** The gateway opens the path again only at a rotation.
 
-**Open.** No fix has been tried. `TestRemovedAccessLogIsCreatedAgain` is expected to fail.
+**Fix.** Before each batch, the gateway compares the path's file and its size with those of its last write, and opens it again for appending if they differ.
+That also covers a rename, and a truncation, which left zeros. A pipe or a device is only appended to.
+
+**Test.** `TestRemovedAccessLogIsCreatedAgain`, `TestLogFileFollowsChangesOfItsPath`, `TestLogPipeIsNotRotated`.
+
+**Cost.** Two `stat` calls for each batch, of which there are at most 50 a second.

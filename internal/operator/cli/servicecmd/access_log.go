@@ -35,11 +35,11 @@ func openAccessLog(settings *config.Gateway, errorLogger *slog.Logger) (logger *
 	case config.AccessLogStandardOutput:
 		destination = os.Stdout
 	default:
-		destination = &lumberjack.Logger{
+		destination = openLogFile(&lumberjack.Logger{
 			Filename:   settings.AccessLog,
 			MaxSize:    int(settings.AccessLogBytes / accessLogFileCount >> 20),
 			MaxBackups: accessLogFileCount - 1,
-		}
+		})
 	}
 	droppedLineCounter := promauto.NewCounter(prometheus.CounterOpts{
 		Name: "nimbara_gateway_access_log_dropped_lines_total",

@@ -2,7 +2,6 @@ package servicecmd
 
 import (
 	"bytes"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -35,10 +34,9 @@ func TestRemovedAccessLogIsCreatedAgain(t *testing.T) {
 	testcheck.RequireNoError(t, os.Remove(path))
 	logger.Info("second")
 	flush()
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "public-6", ExpectedError: fs.ErrNotExist}, func() error {
-		_, err := os.Stat(path)
-		return err
-	})
+	if content, err := os.ReadFile(path); !bytes.Contains(content, []byte("second")) {
+		t.Errorf("reading the log returned %q and %v, expected the second line", content, err)
+	}
 }
 
 // The lines are those of five batch deletions with long keys. In virtual time, a write to the disk takes no time.
