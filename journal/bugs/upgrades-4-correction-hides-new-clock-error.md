@@ -10,6 +10,6 @@ show a date before 2026 are ignored, or one boot in 1970 would postpone every ne
 
 **Rejected.** Trusting a step ahead once it has lasted as long as the lower offset is cheaper, but trusts an error of days after minutes.
 
-**Test.** `TestCorrectionOfTheWallClocksExcusesNoLaterStep`.
+**Test.** `TestStepAfterACorrectionOfTheWallClocksIsNotTrusted`.
 
 **Cost.** After most coordinators' clocks were behind and are corrected, a date that is written within the size of that error applies late by it.

@@ -36,7 +36,7 @@ func TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize(t *testing.T) {
 	}
 }
 
-func TestCorrectionOfTheWallClocksExcusesNoLaterStep(t *testing.T) {
+func TestStepAfterACorrectionOfTheWallClocksIsNotTrusted(t *testing.T) {
 	const day = 24 * time.Hour
 	control := newFixture(t, 0)
 	for _, offset := range []time.Duration{0, -10 * day, -5 * day, 0} { // The clocks of the cluster's creation were ahead.
