@@ -119,3 +119,10 @@ the form with `mime/multipart`, and uses only versitygw's policies. Fields may f
 therefore checked with a lower bound before the upload, and again before the commit. No header of the request counts, since the policy covers none.
 
 A preflight has no credential, so a gateway reads a bucket's CORS rules with its own certificate, and keeps them for 2 s.
+
+## Comparison with v0.4.0
+
+Ceph's suite could not be installed, so two other comparisons looked for regressions. 45 groups of versitygw's integration tests gave the same 511 passes
+of 629 with both releases. Most of the others need its admin program, bucket policies or ACLs, send an empty version ID, or expect locks without versions.
+A script of 526 calls and checks, modelled on Ceph's tests of forms, tags, copies, versions, lifecycle rules and locks, got equal responses apart from two intended
+changes: `MfaDelete`, and the absence of empty checksum elements.

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/versity/versitygw/metrics"
+
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/proto/controlpb"
@@ -33,14 +35,22 @@ func TestOnlyAnOpenRequestOfARevokedKeyIsClosed(t *testing.T) {
 			cache := newCredentialCache(t.Context(), fetch, slog.New(slog.DiscardHandler))
 			_, err := cache.getCredential("key")
 			testcheck.RequireNoError(t, err)
-			var open, finished closeRecorder
-			defer cache.closeAfterRevocation("key", &open)()
-			cache.closeAfterRevocation("key", &finished)()
+			startRequest := func(operation string, connection *closeRecorder) (finish func()) {
+				request := &request{filter: &requestFilter{credentials: cache}, route: route{operation: operation}}
+				request.account.Access = "key"
+				request.closeAfterRevocation(connection)
+				return request.runCleanups
+			}
+			var open, finished, revoking closeRecorder
+			defer startRequest(metrics.ActionPutObject, &open)()
+			startRequest(metrics.ActionPutObject, &finished)()
+			defer startRequest(operationRevokeKey, &revoking)()
 			time.Sleep(time.Until(changedAt) + credentialTTL + keyRecheckInterval)
 			synctest.Wait()
-			if open.isClosed.Load() != expected || finished.isClosed.Load() {
-				t.Errorf("after the lookup error %v, the open request is closed: %t, and the finished one: %t; expected %t and false",
-					lookupError, open.isClosed.Load(), finished.isClosed.Load(), expected)
+			actual := [3]bool{open.isClosed.Load(), finished.isClosed.Load(), revoking.isClosed.Load()}
+			if actual != [3]bool{expected} {
+				t.Errorf("after the lookup error %v, the open, the finished and the revoking request are closed: %v, expected %v",
+					lookupError, actual, [3]bool{expected})
 			}
 		})
 	}

@@ -132,7 +132,7 @@ func newDispatcher(credentials *credentialCache, domain string) fiber.Handler {
 		if err := request.admitAccount(); err != nil {
 			return &controllers.Response{}, err
 		}
-		request.addCleanup(request.filter.credentials.closeAfterRevocation(request.account.Access, getClientConnection(request.http).socket))
+		request.closeAfterRevocation(getClientConnection(request.http).socket)
 		utils.ContextKeyAccount.Set(ctx, request.account)
 		if request.target.bucket != "" && request.route.operation != metrics.ActionCreateBucket {
 			if err := checkBucketOwner(ctx); err != nil {
