@@ -122,9 +122,22 @@ func (upload *upload) requestTicket(
 					})
 			})
 	}
+	lateTickets := &client.shared.lateTicketCount
+	lateTicketCount := lateTickets.Load()
 	for range maxOutageRestarts {
 		begin, err = callBegin(router.WithOutageObserver(ctx, func() { memory.releaseForOutage(ctx) }))
-		if err != nil || memory.pieces != nil {
+		if memory.pieces != nil || ctx.Err() != nil {
+			return target, begin, cmp.Or(err, ctx.Err())
+		}
+		hasTimedOut := errors.Is(err, context.DeadlineExceeded)
+		if hasTimedOut && lateTickets.Load() != lateTicketCount {
+			begin, err = repeatWithMemory(ctx, memory, callBegin)
+			return target, begin, err
+		}
+		if !hasTimedOut && !errors.Is(err, ErrUnavailable) {
+			lateTickets.Add(1)
+		}
+		if err != nil {
 			return target, begin, err
 		}
 		issuedAt := time.Now()
@@ -134,6 +147,21 @@ func (upload *upload) requestTicket(
 	}
 	begin, err = callBegin(ctx)
 	return target, begin, err
+}
+
+// repeatWithMemory follows a ticket request that timed out after its outage had ended, behind the others that had waited.
+// The reservation bounds the requests that now share the link. The first can still queue behind the abandoned ones.
+func repeatWithMemory(
+	ctx context.Context, memory *segmentMemory, callBegin func(context.Context) (*metadatapb.BeginSegmentResponse, error),
+) (*metadatapb.BeginSegmentResponse, error) {
+	if err := memory.reserveMemory(ctx); err != nil {
+		return nil, err
+	}
+	begin, err := callBegin(ctx)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return callBegin(ctx)
+	}
+	return begin, err
 }
 
 func (upload *upload) beginSegment(

@@ -25,7 +25,7 @@ stalled until its next answer. Without that memory each wave of uploads waited i
 The permits for listings and bulk deletions, of which a stalled deletion held all its shards', are gone. Its batches already wait for permits that
 last at most 1 s (`TestStalledDeletionsLeavePermitsToTheSameAccount`).
 
-**Open.** After an outage, the waiting uploads request their tickets at once, and on a slow link hundreds can time out
-(`TestUploadsResumeOverASlowLinkAfterAnOutage`, an expected failure against a fake coordinator). If the fake link also delays the polls for
-several seconds, it occurs without an outage. Canceling the request and waiting with a small call, as a deletion does, passed that test. It was not kept:
-it doubles the calls to a paused coordinator, and failed three other tests, among them `TestUploadOfSmallSegmentsBoundsItsTicketRequestsDuringAnOutage`.
+**Third fix.** After an outage, the waiting uploads requested their tickets at once, and on a slow link hundreds timed out. A request that times out after others of the
+outage have been answered now reserves its uplink again, and is repeated up to twice (`TestUploadsResumeOverASlowLinkAfterAnOutage`, against a fake coordinator). A repetition
+that may release the uplink again failed, because the queue looks like a stalled leader. So did canceling the request and waiting with a small call: that
+doubles the calls to a paused coordinator. If the shard fails again meanwhile, an upload needs up to two more timeouts to fail.

@@ -127,14 +127,14 @@ func (service *Service) measureDemand(
 	return demand
 }
 
-// hasNodeReturned reports whether a node became reachable or selectable.
+// hasNodeReturned reports whether a node became reachable, healthy or selectable.
 func hasNodeReturned(before, after *fleet.Table) bool {
 	for _, node := range before.AllDifferences(after) {
 		if node == nil {
 			continue
 		}
 		previous := before.GetFacts(node.Alias)
-		if (node.Facts.IsReachable() && !previous.IsReachable()) ||
+		if (node.Facts.IsReachable() && !previous.IsReachable()) || (node.Facts.IsHealthy() && !previous.IsHealthy()) ||
 			(node.Facts.IsSelectable() && !previous.IsSelectable()) {
 			return true
 		}

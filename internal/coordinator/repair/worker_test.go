@@ -173,3 +173,22 @@ func TestNewLeaderLeasesNoSegmentBeforeTheWorkersCanRestoreTheirLeases(t *testin
 		cluster.waitUntilRepaired()
 	})
 }
+
+func TestSlowReadsOfASegmentOutlastTheCommitWindow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it codes a segment of 64 MiB")
+	}
+	// Each piece takes 625 s.
+	const health, bytesPerSecond = 29, 3700
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.limitUplinks(ids.MinimumCommitPieces, bytesPerSecond)
+		cluster.addSegments(1, ids.MaxSegmentSize, ids.MinimumCommitPieces)
+		cluster.setRangeFacts(health+1, ids.MinimumCommitPieces, fleet.Offline)
+		cluster.startWorker()
+		for range 15 {
+			time.Sleep(time.Minute)
+			cluster.groups.AdvanceTime(time.Minute)
+		}
+		cluster.checkLowestHealth(60)
+	})
+}

@@ -38,6 +38,8 @@ type jobGroup struct {
 	// isPromoted is set if all reads are urgent. Otherwise urgentSession repeats those of urgentJobs, so that a few
 	// segments do not exempt thousands from the background rate.
 	isPromoted bool
+	// idleTimer abandons the jobs after lease.commitWindow in which no read has ended.
+	idleTimer *time.Timer
 	// These are those of the current call of readSegments.
 	memory                 *reservation
 	session, urgentSession *pacedSession
@@ -66,8 +68,10 @@ func (group *jobGroup) runJobs(notifyRequested, notifyStarted func()) {
 	defer notifyStarted()
 	defer notifyRequested()
 	lease := group.jobs[0].lease
-	ctx, cancel := context.WithTimeout(lease.batch.ctx, lease.commitWindow)
+	ctx, cancel := context.WithCancel(lease.batch.ctx)
 	defer cancel()
+	group.idleTimer = time.AfterFunc(lease.commitWindow, cancel)
+	defer group.idleTimer.Stop()
 	group.placeJobs()
 	group.accountJobs()
 	group.deliverEndedJobs()
@@ -203,6 +207,7 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 			waitStartedAt = time.Now()
 		}
 		group.backlog.recordRead(group.backlogPosition)
+		group.idleTimer.Reset(group.jobs[0].lease.commitWindow)
 		group.handleReads(session.TakeEvents().Reads)
 	}
 	cancelCallsToOfflineNodes := func() {

@@ -60,6 +60,8 @@ type lease struct {
 	bytesRead, bytesWritten atomic.Uint64
 	// rebuiltLargeCount counts the large segments whose first job has produced pieces.
 	rebuiltLargeCount atomic.Int64
+	// targetlessCount counts the tasks with segmentTask.isTargetless.
+	targetlessCount atomic.Int64
 	// segmentIDs has the concatenated IDs, and isCommitted an element for each. That is set once the
 	// segment's final result is sent.
 	segmentIDs  []byte

@@ -41,7 +41,7 @@ type progressMeter struct {
 	bytesPerSecond float64
 }
 
-// getUnfinishedBytes estimates the work that remains.
+// getUnfinishedBytes estimates the work that remains. A segment that waits for targets needs none meanwhile.
 func (lease *lease) getUnfinishedBytes() int64 {
 	openCount := 0
 	for index := range lease.isCommitted {
@@ -49,6 +49,7 @@ func (lease *lease) getUnfinishedBytes() int64 {
 			openCount++
 		}
 	}
+	openCount = max(openCount-int(lease.targetlessCount.Load()), 0)
 	plannedBytes := float64(lease.plannedBytes)
 	transferredBytes := min(float64(lease.bytesRead.Load()+lease.bytesWritten.Load()), maxTransferredFraction*plannedBytes)
 	return int64(min(plannedBytes-transferredBytes, plannedBytes*float64(openCount)/float64(len(lease.isCommitted))))

@@ -54,16 +54,28 @@ func (delivery *delivery) enqueuePieces(task *segmentTask) {
 			delivery.queue.addPiece(piece, task.getQueueKey(delivery.threshold), delivery.now)
 		}
 	}
+	task.setTargetless(unplacedCount > 0 && unplacedCount == len(task.pieces))
 	if unplacedCount == 0 {
 		return
 	}
 	task.failure = cmp.Or(task.failure, resultTooFewTargets)
-	if unplacedCount == len(task.pieces) {
+	if task.isTargetless {
 		delivery.recordFitness(task)
 	}
 	if !delivery.mayWaitForTargets(task) {
 		delivery.dropPieces(task, (*piece).needsTarget)
+		task.setTargetless(false)
 	}
+}
+
+func (task *segmentTask) setTargetless(isTargetless bool) {
+	switch {
+	case isTargetless && !task.isTargetless:
+		task.lease.targetlessCount.Add(1)
+	case !isTargetless && task.isTargetless:
+		task.lease.targetlessCount.Add(-1)
+	}
+	task.isTargetless = isTargetless
 }
 
 func (delivery *delivery) mayWaitForTargets(task *segmentTask) bool {

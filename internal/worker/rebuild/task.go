@@ -106,6 +106,8 @@ type segmentTask struct {
 	failure jobResult
 	// unansweredNode is a holder or target that did not answer, if failure is resultUnanswered.
 	unansweredNode ids.NodeAlias
+	// isTargetless is set while the task has pieces, and none of them has a target.
+	isTargetless bool
 	// isFitnessRecorded is set once Config.Fitness has counted the task.
 	isFitnessRecorded bool
 	// rebuiltAt is the end of the last job that added pieces.

@@ -123,13 +123,6 @@ func TestUploadsResumeOverASlowLinkAfterAnOutage(t *testing.T) {
 			return coordinator.failedCallCount.Load() >= uploadCount || ctx.Err() != nil
 		})
 		coordinator.fault.Store(faultNone)
-		bug := testcheck.KnownBug{Name: "permits-2", ExpectedError: errors.New("the ticket requests timed out behind each other")}
-		testcheck.ExpectFailure(t, bug, func() error {
-			err := uploads.Wait()
-			if errors.Is(err, context.DeadlineExceeded) {
-				return bug.ExpectedError
-			}
-			return err
-		})
+		testcheck.RequireNoError(t, uploads.Wait())
 	})
 }
