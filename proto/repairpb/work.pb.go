@@ -742,8 +742,10 @@ type RenewLeasesRequest struct {
 	IsUnthrottled bool `protobuf:"varint,5,opt,name=is_unthrottled,json=isUnthrottled,proto3" json:"is_unthrottled,omitempty"`
 	// Those of leases whose segments the worker offers to others. The response revokes the segments that the shard accepts.
 	ReleasedLeaseIds []uint64 `protobuf:"fixed64,6,rep,packed,name=released_lease_ids,json=releasedLeaseIds,proto3" json:"released_lease_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The worker has leases, and for several seconds has neither ended a transfer nor waited for repair.bandwidth_limit.
+	IsStalled     bool `protobuf:"varint,7,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewLeasesRequest) Reset() {
@@ -816,6 +818,13 @@ func (x *RenewLeasesRequest) GetReleasedLeaseIds() []uint64 {
 		return x.ReleasedLeaseIds
 	}
 	return nil
+}
+
+func (x *RenewLeasesRequest) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
 }
 
 // RestoredLease tells a new leader which segments a worker is still repairing.
@@ -1324,7 +1333,7 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1d\n" +
 	"\n" +
 	"bytes_read\x18\x02 \x01(\x04R\tbytesRead\x12#\n" +
-	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\x9b\x02\n" +
+	"\rbytes_written\x18\x03 \x01(\x04R\fbytesWritten\"\xba\x02\n" +
 	"\x12RenewLeasesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
 	"\x06leases\x18\x02 \x03(\v2\x1a.nimbara.repair.v1.TrafficR\x06leases\x12\x1d\n" +
@@ -1332,7 +1341,9 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"segment_id\x18\x03 \x01(\fR\tsegmentId\x12G\n" +
 	"\x0erestored_lease\x18\x04 \x01(\v2 .nimbara.repair.v1.RestoredLeaseR\rrestoredLease\x12%\n" +
 	"\x0eis_unthrottled\x18\x05 \x01(\bR\risUnthrottled\x12,\n" +
-	"\x12released_lease_ids\x18\x06 \x03(\x06R\x10releasedLeaseIds\"\x83\x01\n" +
+	"\x12released_lease_ids\x18\x06 \x03(\x06R\x10releasedLeaseIds\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\a \x01(\bR\tisStalled\"\x83\x01\n" +
 	"\rRestoredLease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12\x1f\n" +
 	"\vsegment_ids\x18\x02 \x01(\fR\n" +

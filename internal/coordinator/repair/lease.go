@@ -172,6 +172,7 @@ func (service *Service) RenewLeases(
 		leaseID := traffic.GetLeaseId()
 		revoked, isKnown := repairQueue.Renew(queue.LeaseID(leaseID), now)
 		repairQueue.SetUnthrottled(queue.LeaseID(leaseID), request.IsUnthrottled)
+		repairQueue.SetStalled(queue.LeaseID(leaseID), request.IsStalled)
 		if !isKnown {
 			response.UnknownLeaseIds = append(response.UnknownLeaseIds, leaseID)
 		}

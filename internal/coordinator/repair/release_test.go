@@ -79,3 +79,22 @@ func TestIdleWorkerTakesOverSmallRepairsFromAStalledOne(t *testing.T) {
 		cluster.checkPieces(ids.TotalPieces)
 	})
 }
+
+func TestIdleWorkerTakesOverLargeRepairsFromOneWithoutTraffic(t *testing.T) {
+	// A takeover by age alone needs a minute.
+	const segmentCount, maxDuration = 2, 20 * time.Second
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(segmentCount, largeSize, 45)
+		cluster.startWorkerWithPool(piecerpc.PoolConfig{
+			StallTimeout: time.Hour, DialTimeout: time.Hour,
+			Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+		})
+		cluster.waitUntil("the first worker has every lease", func(sum totals) bool { return sum.leased == segmentCount })
+		cluster.startWorker()
+		time.Sleep(maxDuration)
+		cluster.checkPieces(ids.TotalPieces)
+	})
+}

@@ -104,9 +104,13 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 	tickCount := 0
 	// renewedTicks has the tickCount of each shard's last renewal.
 	renewedTicks := map[ids.ShardID]int{}
+	stalls := stallDetector{progressAt: time.Now()}
 	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
+		allLeases := worker.leases.listMembers()
+		isThrottled := worker.pacer.GetBacklog(false) > 0
+		worker.isStalled.Store(stalls.addSample(allLeases, isThrottled, time.Now()))
 		leasesByShard := map[ids.ShardID][]*lease{}
-		for _, lease := range worker.leases.listMembers() {
+		for _, lease := range allLeases {
 			if lease.isTrial() && time.Now().After(lease.trialEndsAt) {
 				lease.batch.cancel() // This worker is not much faster than the one that still holds the segments.
 			}
@@ -139,7 +143,9 @@ func (worker *Worker) startRenewals(ctx context.Context, shard ids.ShardID, leas
 
 // renewShardLeases also restores the leases that the shard's leader does not know.
 func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, leases []*lease) error {
-	request := &repairpb.RenewLeasesRequest{Shard: uint32(shard), IsUnthrottled: worker.pacer.GetBacklog(false) == 0}
+	request := &repairpb.RenewLeasesRequest{
+		Shard: uint32(shard), IsUnthrottled: worker.pacer.GetBacklog(false) == 0, IsStalled: worker.isStalled.Load(),
+	}
 	for _, lease := range leases {
 		request.Leases = append(request.Leases, lease.getTraffic())
 		if lease.isReleased.Load() {

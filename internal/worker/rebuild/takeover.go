@@ -21,7 +21,27 @@ const (
 	// A batch has one shard, so a round continues up to maxSmallTakeoverBatches while it has under minTakeoverRoundBytes.
 	maxSmallTakeoverBatches = 8
 	minTakeoverRoundBytes   = 16 << 20
+	// stallTimeout is the time without traffic from which a worker has its segments taken over sooner.
+	stallTimeout = 5 * time.Second
 )
+
+// stallDetector follows the traffic of all leases of a worker. One goroutine uses it.
+type stallDetector struct {
+	byteCount  uint64
+	progressAt time.Time
+}
+
+// addSample returns repairpb.RenewLeasesRequest.IsStalled.
+func (detector *stallDetector) addSample(leases []*lease, isThrottled bool, now time.Time) bool {
+	var byteCount uint64
+	for _, lease := range leases {
+		byteCount += lease.bytesRead.Load() + lease.bytesWritten.Load()
+	}
+	if len(leases) == 0 || isThrottled || byteCount != detector.byteCount {
+		*detector = stallDetector{byteCount: byteCount, progressAt: now}
+	}
+	return now.Sub(detector.progressAt) >= stallTimeout
+}
 
 // runTakeoverLoop takes over the segments on which other workers are much slower than this one, until ctx is
 // canceled. An idle worker knows nothing of its own speed, so a round has one batch, and twice as many only after a

@@ -39,6 +39,8 @@ type lease struct {
 	isTakeover bool
 	// isUnthrottled is the worker's last statement that none of its transfers waits for the bandwidth limit.
 	isUnthrottled bool
+	// isStalled is the worker's last statement that none of its transfers ends.
+	isStalled bool
 	// commitCount counts the calls of BeginCommit that have not ended.
 	commitCount int
 	// revoked has the segments that the lease has lost since the last Renew.

@@ -39,7 +39,7 @@ type AgingRules struct {
 }
 
 // scaleElapsed returns the lease age that leased gains in elapsed.
-func (rules AgingRules) scaleElapsed(leased *entry, elapsed time.Duration, urgentCount int64) time.Duration {
+func (rules AgingRules) scaleElapsed(leased *entry, elapsed time.Duration, urgentCount int64, isStalled bool) time.Duration {
 	priority := rules.Policy.GetRankPriority(leased.rank)
 	isCheap := leased.byteCount <= ranking.MaxCheapRepairBytes && !leased.hasRecovered &&
 		priority >= ranking.PriorityNormal && leased.takeoverCount < maxEarlyTakeovers
@@ -48,6 +48,8 @@ func (rules AgingRules) scaleElapsed(leased *entry, elapsed time.Duration, urgen
 		return tailAgeFactor * elapsed
 	case isCheap && priority == ranking.PriorityUrgent && urgentCount <= maxCheapUrgentCount:
 		return urgentAgeFactor * elapsed
+	case isStalled && priority == ranking.PriorityNormal && !leased.hasRecovered && leased.takeoverCount < maxEarlyTakeovers:
+		return elapsed
 	default:
 		return priority.ScaleLeaseAge(elapsed)
 	}
@@ -67,7 +69,7 @@ func (queue *Queue) AgeLeases(elapsed time.Duration, rules AgingRules, now time.
 		if waitsForShard || held.isThrottled(rules.BandwidthLimit, now) {
 			continue
 		}
-		leased.leaseAge += rules.scaleElapsed(leased, elapsed, urgentCount)
+		leased.leaseAge += rules.scaleElapsed(leased, elapsed, urgentCount, held.isStalled)
 		if leased.leaseAge >= ranking.MinTakeoverAge {
 			highestAges[held.worker] = max(highestAges[held.worker], leased.leaseAge)
 		}
@@ -98,6 +100,15 @@ func (queue *Queue) SetUnthrottled(id LeaseID, isUnthrottled bool) {
 	defer queue.mutex.Unlock()
 	if held := queue.leases[id]; held != nil {
 		held.isUnthrottled = isUnthrottled
+	}
+}
+
+// SetStalled records whether no transfer of the worker of lease id ends. Its injured segments then age like urgent ones.
+func (queue *Queue) SetStalled(id LeaseID, isStalled bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if held := queue.leases[id]; held != nil {
+		held.isStalled = isStalled
 	}
 }
 
