@@ -742,7 +742,7 @@ type RenewLeasesRequest struct {
 	IsUnthrottled bool `protobuf:"varint,5,opt,name=is_unthrottled,json=isUnthrottled,proto3" json:"is_unthrottled,omitempty"`
 	// Those of leases whose segments the worker offers to others. The response revokes the segments that the shard accepts.
 	ReleasedLeaseIds []uint64 `protobuf:"fixed64,6,rep,packed,name=released_lease_ids,json=releasedLeaseIds,proto3" json:"released_lease_ids,omitempty"`
-	// The worker has leases, and for several seconds has neither ended a transfer nor waited for repair.bandwidth_limit.
+	// The worker has leases, and for several seconds has neither advanced a transfer nor waited for repair.bandwidth_limit.
 	IsStalled     bool `protobuf:"varint,7,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -168,3 +168,8 @@ func (scheduler *Scheduler) ListFailingNodes() (aliases []ids.NodeAlias) {
 	}
 	return aliases
 }
+
+// HasRecentProgress is that of the pool. It visits every connection.
+func (scheduler *Scheduler) HasRecentProgress() bool {
+	return scheduler.config.Pool.HasRecentProgress()
+}

@@ -108,7 +108,7 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
 		allLeases := worker.leases.listMembers()
 		isThrottled := worker.pacer.GetBacklog(false) > 0
-		worker.isStalled.Store(stalls.addSample(allLeases, isThrottled, time.Now()))
+		worker.isStalled.Store(stalls.addSample(allLeases, isThrottled, time.Now()) && !worker.Transfers.HasRecentProgress())
 		leasesByShard := map[ids.ShardID][]*lease{}
 		for _, lease := range allLeases {
 			if lease.isTrial() && time.Now().After(lease.trialEndsAt) {

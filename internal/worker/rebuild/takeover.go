@@ -31,7 +31,7 @@ type stallDetector struct {
 	progressAt time.Time
 }
 
-// addSample returns repairpb.RenewLeasesRequest.IsStalled.
+// addSample reports whether the worker has had leases for stallTimeout, in which no transfer has ended or been throttled.
 func (detector *stallDetector) addSample(leases []*lease, isThrottled bool, now time.Time) bool {
 	var byteCount uint64
 	for _, lease := range leases {

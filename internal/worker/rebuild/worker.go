@@ -79,7 +79,7 @@ type Worker struct {
 	setupDuration atomic.Int64
 	// isOverloaded is set while the worker is saturated, and its backlog exceeds maxSaturatedBacklog.
 	isOverloaded atomic.Bool
-	// isStalled is the last result of stallDetector.addSample.
+	// isStalled is repairpb.RenewLeasesRequest.IsStalled.
 	isStalled atomic.Bool
 	// leasingBytes is the lease.plannedBytes of the LeaseSegments calls in progress.
 	leasingBytes atomic.Int64
