@@ -34,7 +34,7 @@ The implementation differs from that prototype in three ways.
 ## Verification
 
 `TestGuaranteesHoldWhileAVoterIsDemoted` adds long outages of two voters to the random faults, with zones, replacements, membership changes and overrides.
-A variant that skips the demotion loses an entry or elects two leaders in 12 of 60 seeds.
+It passed 1,000 seeds, and the three earlier random tests 400 new seeds each. A variant that skips the demotion loses an entry or elects two leaders in 12 of 60 seeds.
 
 On five separate processes with 128 shards and one zone killed, writes resumed 5.0, 5.6 and 5.4 s after a restart of each other coordinator. Before, none
 succeeded in 40 s. The voters were complete again 1.3 s after the zone's return.

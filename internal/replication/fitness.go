@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,20 @@ func (h *Host) runDiskSpaceChecks(ctx context.Context) error {
 	return nil
 }
 
+// runSchedulingProbes measures the wait for a thread of the operating system, and then that behind the runnable goroutines.
+func (h *Host) runSchedulingProbes(ctx context.Context) error {
+	ticks := time.Tick(consensus.TickInterval)
+	for {
+		select {
+		case dueTime := <-ticks:
+			runtime.Gosched()
+			h.schedulingDelay.Store(int64(time.Since(dueTime)))
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 // getFitnessStatus adds the problems that the node cannot measure. It requires h.mutex.
 func (h *Host) getFitnessStatus() consensus.FitnessStatus {
 	status := h.node.GetFitnessStatus()
@@ -58,6 +73,7 @@ func (h *Host) tickNode(node *consensus.Node) {
 	for _, group := range h.groups {
 		node.RecordRequests(group.id, int(group.requestCount.Swap(0)))
 	}
+	node.RecordSchedulingDelay(time.Duration(h.schedulingDelay.Load()))
 	node.SetLockedOut(h.transport.IsLockedOut())
 	node.SetLowOnSpace(h.diskSpace.isLow())
 	if h.config.GetReplacementTimeout != nil {

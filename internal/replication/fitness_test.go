@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
 
@@ -34,5 +35,13 @@ func TestLeaderOfABusyShardGivesUpItsOtherShards(t *testing.T) {
 			}
 		}
 		return true
+	})
+}
+
+func TestHostMeasuresItsSchedulingDelay(t *testing.T) {
+	cluster := startCluster(t, 1, 1, 1)
+	cluster.waitUntil("the host has measured its scheduling delay", func() bool {
+		leader := cluster.findLeader(ids.ControlGroup)
+		return leader != nil && replication.HasMeasuredSchedulingDelay(leader.host)
 	})
 }

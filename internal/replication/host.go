@@ -48,8 +48,10 @@ type Host struct {
 	clusterID atomic.Uint64
 	// majorityClock and confirmedClock are each a fitness.ClockOrigin.
 	majorityClock, confirmedClock atomic.Int64
-	changes                       *changeBuffer
-	cutter                        *Cutter
+	// schedulingDelay is the time.Duration that runSchedulingProbes has measured last.
+	schedulingDelay atomic.Int64
+	changes         *changeBuffer
+	cutter          *Cutter
 
 	requests        *batchqueue.Queue[func(*consensus.Node)]
 	logWrites       *batchqueue.Queue[consensus.LogWrite]
@@ -189,6 +191,7 @@ func (h *Host) Run(ctx context.Context) error {
 	tasks.Go(func() error { return h.runFollowerApplies(ctx) })
 	tasks.Go(func() error { return h.runFlushes(ctx) })
 	tasks.Go(func() error { return h.runDiskSpaceChecks(ctx) })
+	tasks.Go(func() error { return h.runSchedulingProbes(ctx) })
 	tasks.Go(func() error { return h.runSnapshotSends(ctx) })
 	tasks.Go(func() error { return h.transport.WaitForClusterConflict(ctx) })
 	for _, group := range h.groups {

@@ -218,9 +218,11 @@ type FitnessReport struct {
 	ReceiverCallerCount uint32 `protobuf:"varint,11,opt,name=receiver_caller_count,json=receiverCallerCount,proto3" json:"receiver_caller_count,omitempty"`
 	SenderCallerCount   uint32 `protobuf:"varint,12,opt,name=sender_caller_count,json=senderCallerCount,proto3" json:"sender_caller_count,omitempty"`
 	// The sender's own evaluation. Programs of feature version 3 do not set it.
-	Impairment    Impairment `protobuf:"varint,13,opt,name=impairment,proto3,enum=nimbara.replication.v1.Impairment" json:"impairment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Impairment Impairment `protobuf:"varint,13,opt,name=impairment,proto3,enum=nimbara.replication.v1.Impairment" json:"impairment,omitempty"`
+	// The time for which the sender's work waits for a processor. Programs before feature version 5 do not set it.
+	SchedulingDelayNanos int64 `protobuf:"varint,14,opt,name=scheduling_delay_nanos,json=schedulingDelayNanos,proto3" json:"scheduling_delay_nanos,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FitnessReport) Reset() {
@@ -342,6 +344,13 @@ func (x *FitnessReport) GetImpairment() Impairment {
 		return x.Impairment
 	}
 	return Impairment_IMPAIRMENT_NONE
+}
+
+func (x *FitnessReport) GetSchedulingDelayNanos() int64 {
+	if x != nil {
+		return x.SchedulingDelayNanos
+	}
+	return 0
 }
 
 // Probe measures the round trip to a coordinator, and reads its wall clock.
@@ -517,7 +526,7 @@ var File_replicationpb_fitness_proto protoreflect.FileDescriptor
 
 const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\n" +
-	"\x1breplicationpb/fitness.proto\x12\x16nimbara.replication.v1\"\xf9\x05\n" +
+	"\x1breplicationpb/fitness.proto\x12\x16nimbara.replication.v1\"\xaf\x06\n" +
 	"\rFitnessReport\x12:\n" +
 	"\x05state\x18\x01 \x01(\x0e2$.nimbara.replication.v1.FitnessStateR\x05state\x12!\n" +
 	"\faccepts_load\x18\x02 \x01(\bR\vacceptsLoad\x12'\n" +
@@ -534,7 +543,8 @@ const file_replicationpb_fitness_proto_rawDesc = "" +
 	"\x13sender_caller_count\x18\f \x01(\rR\x11senderCallerCount\x12B\n" +
 	"\n" +
 	"impairment\x18\r \x01(\x0e2\".nimbara.replication.v1.ImpairmentR\n" +
-	"impairmentB\x1a\n" +
+	"impairment\x124\n" +
+	"\x16scheduling_delay_nanos\x18\x0e \x01(\x03R\x14schedulingDelayNanosB\x1a\n" +
 	"\x18_other_links_delay_nanos\"H\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1d\n" +

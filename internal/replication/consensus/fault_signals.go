@@ -35,11 +35,16 @@ func (n *Node) findFaultSignals() fitness.FaultSignals {
 		// The lock makes every comparison invalid.
 		return fitness.FaultSignals{fitness.CauseLockedOut: `its peers refuse it until "nimbara admin access unlock"`}
 	}
+	allowance := n.getCPUAllowance()
 	signals := fitness.FaultSignals{
 		fitness.CauseControlLag:  n.describeControlLag(),
-		fitness.CauseSlowNetwork: n.describeSlowNetwork(),
-		fitness.CauseSlowDisk:    cmp.Or(n.describeSlowDisk(), n.describeSlowApply()),
+		fitness.CauseSlowNetwork: n.describeSlowNetwork(allowance),
+		fitness.CauseSlowDisk:    cmp.Or(n.describeSlowDisk(allowance), n.describeSlowApply(allowance)),
 		fitness.CauseClockSkew:   n.describeClockSkew(),
+	}
+	isSlow := cmp.Or(n.describeSlowNetwork(0), n.describeSlowDisk(0), n.describeSlowApply(0)) != ""
+	if isSlow && signals[fitness.CauseSlowNetwork] == "" && signals[fitness.CauseSlowDisk] == "" {
+		signals[fitness.CauseSlowCPU] = n.describeCPUShortage()
 	}
 	if links := n.findOwnBadCallerLinks(); len(links.callerNames) > 0 {
 		cause := fitness.CauseBrokenLink
@@ -116,26 +121,26 @@ func (n *Node) listLinkDelays() (localDelay time.Duration, peerDelays []time.Dur
 	return localDelay, peerDelays
 }
 
-func (n *Node) describeSlowNetwork() string {
+func (n *Node) describeSlowNetwork(cpuAllowance time.Duration) string {
 	if n.hasRecentlyLostMember() {
 		return ""
 	}
 	localDelay, peerDelays := n.listLinkDelays()
-	typical, isOutlier := n.findTypicalLatency(localDelay, peerDelays, linkDelayTolerance)
+	typical, isOutlier := n.findTypicalLatency(localDelay-cpuAllowance, peerDelays, linkDelayTolerance)
 	if !isOutlier {
 		return ""
 	}
-	return fmt.Sprintf("packet loss, delay or overload adds %d ms to its round trips, and %d ms to those of its peers",
+	return fmt.Sprintf("packet loss or delay adds %d ms to its round trips, and %d ms to those of its peers",
 		localDelay.Milliseconds(), typical.Milliseconds())
 }
 
-func (n *Node) describeSlowDisk() string {
+func (n *Node) describeSlowDisk(cpuAllowance time.Duration) string {
 	var peerLatencies []time.Duration
 	for _, report := range n.listFitnessReports() {
 		peerLatencies = append(peerLatencies, time.Duration(report.SyncLatencyNanos))
 	}
 	localLatency := n.syncLatency.GetLatency()
-	typical, isOutlier := n.findTypicalLatency(localLatency, peerLatencies, syncLatencyTolerance)
+	typical, isOutlier := n.findTypicalLatency(localLatency-cpuAllowance, peerLatencies, syncLatencyTolerance)
 	if !isOutlier {
 		return ""
 	}
@@ -144,13 +149,13 @@ func (n *Node) describeSlowDisk() string {
 }
 
 // describeSlowApply reveals a disk that syncs quickly but is slow to read the rows.
-func (n *Node) describeSlowApply() string {
+func (n *Node) describeSlowApply(cpuAllowance time.Duration) string {
 	var peerLatencies []time.Duration
 	for _, report := range n.listFitnessReports() {
 		peerLatencies = append(peerLatencies, time.Duration(report.ApplyLatencyNanos))
 	}
 	localLatency := n.applyLatency.GetLatency()
-	typical, isOutlier := n.findTypicalLatency(localLatency, peerLatencies, applyLatencyTolerance)
+	typical, isOutlier := n.findTypicalLatency(localLatency-cpuAllowance, peerLatencies, applyLatencyTolerance)
 	if !isOutlier || n.hasRecentlyLostMember() {
 		return ""
 	}

@@ -17,6 +17,7 @@ func (n *Node) tickFitness() {
 	}
 	n.sampleSyncLatency()
 	n.sampleApplyLatency()
+	n.schedulingDelay.TakeSample(n.environment.GetElapsed(), 0)
 	n.expireCallerReports()
 	n.updateMajorityClock()
 
@@ -133,18 +134,19 @@ func (n *Node) buildFitnessReports() map[string]*pb.FitnessReport {
 	reports := make(map[string]*pb.FitnessReport, len(n.peerNames))
 	for _, member := range n.peerNames {
 		reports[member] = &pb.FitnessReport{
-			State:               n.evaluator.GetState(),
-			AcceptsLoad:         acceptsLoad,
-			FollowsControl:      n.followsControl(),
-			SyncLatencyNanos:    int64(n.syncLatency.GetBaselineLatency()),
-			DisconnectedMembers: disconnectedMembers,
-			FailingCallers:      badCallerLinks[member].callerNames,
-			ReceiverCallerKind:  badCallerLinks[member].kind,
-			ReceiverCallerCount: badCallerLinks[member].callerCount,
-			SenderCallerKind:    ownCallerLinks.kind,
-			SenderCallerCount:   ownCallerLinks.callerCount,
-			Impairment:          impairment,
-			ApplyLatencyNanos:   int64(n.applyLatency.GetBaselineLatency()),
+			State:                n.evaluator.GetState(),
+			AcceptsLoad:          acceptsLoad,
+			FollowsControl:       n.followsControl(),
+			SyncLatencyNanos:     int64(n.syncLatency.GetBaselineLatency()),
+			DisconnectedMembers:  disconnectedMembers,
+			FailingCallers:       badCallerLinks[member].callerNames,
+			ReceiverCallerKind:   badCallerLinks[member].kind,
+			ReceiverCallerCount:  badCallerLinks[member].callerCount,
+			SenderCallerKind:     ownCallerLinks.kind,
+			SenderCallerCount:    ownCallerLinks.callerCount,
+			Impairment:           impairment,
+			ApplyLatencyNanos:    int64(n.applyLatency.GetBaselineLatency()),
+			SchedulingDelayNanos: int64(n.schedulingDelay.GetBaselineLatency()),
 		}
 		if delay, found := delays.findTypicalDelay(member); found {
 			reports[member].OtherLinksDelayNanos = new(int64(delay))

@@ -31,7 +31,9 @@ func (n *Node) updateLeaderLimit(previousState pb.FitnessState) {
 		MayReduce:      requestRate >= minLimitedRequestRate && !n.hasRecentlyLostMember(),
 	}
 	previousLimit := n.leaderLimit.GetMaxShardCount()
-	isDelay := func(reason *pb.Problem) bool { return reason.Cause == string(fitness.CauseSlowNetwork) }
+	isDelay := func(reason *pb.Problem) bool {
+		return reason.Cause == string(fitness.CauseSlowNetwork) || reason.Cause == string(fitness.CauseSlowCPU)
+	}
 	if slices.ContainsFunc(n.evaluator.ListUnfitReasons(), isDelay) {
 		n.leaderLimit.RecordDemotion(observation)
 	} else {

@@ -88,6 +88,8 @@ type Node struct {
 	callerReports map[string]callerReport
 	syncLatency   latency.Monitor
 	applyLatency  latency.Monitor
+	// schedulingDelay has the arguments of RecordSchedulingDelay.
+	schedulingDelay latency.Monitor
 	// These three are set by updateMajorityClock.
 	majorityClock, confirmedClock fitness.ClockOrigin
 	isMajorityClockAgreed         bool

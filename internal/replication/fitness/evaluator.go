@@ -19,6 +19,7 @@ const (
 	CausePartitioned Cause = "partitioned"
 	CauseSlowNetwork Cause = "slow_network"
 	CauseSlowDisk    Cause = "slow_disk"
+	CauseSlowCPU     Cause = "slow_cpu"
 	CauseCallerLink  Cause = "caller_link"
 	CauseLockedOut   Cause = "locked_out"
 )
@@ -31,7 +32,7 @@ const (
 )
 
 var unfitCauses = []Cause{
-	CauseControlLag, CausePartitioned, CauseSlowNetwork, CauseSlowDisk, CauseCallerLink, CauseLockedOut,
+	CauseControlLag, CausePartitioned, CauseSlowNetwork, CauseSlowDisk, CauseSlowCPU, CauseCallerLink, CauseLockedOut,
 }
 
 // Causes lists every Cause.

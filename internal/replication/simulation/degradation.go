@@ -19,6 +19,8 @@ type degradation struct {
 	sendDelay  time.Duration
 	packetLoss float64
 	syncDelay  time.Duration
+	// schedulingDelay is what the member measures of the lack of processor time that causes the other delays.
+	schedulingDelay time.Duration
 	// shardApplyDelay applies to each entry and each installation of a shard.
 	shardApplyDelay time.Duration
 	// These delays apply to the snapshots that the member receives.

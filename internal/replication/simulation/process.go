@@ -100,6 +100,7 @@ func (p *process) tick() {
 	}
 	if !p.isPaused {
 		p.node.SetReplacementTimeout(p.getReplacementTimeout())
+		p.node.RecordSchedulingDelay(p.member.degradation.schedulingDelay)
 		p.run(p.node.Tick)
 	}
 	p.simulation.schedule(consensus.TickInterval, p.tick)
