@@ -128,11 +128,11 @@ func (entry *commitEntry) replicateResults(ctx context.Context) (
 ) {
 	urgentEnd := ranking.Rank(entry.service.config.Checker.GetAssessor().UrgentThreshold)
 	isUrgent := entry.queue.HasRankBelow(entry.segmentIDs, urgentEnd)
-	leaveWindow, err := entry.service.commitWindow.admitSegments(ctx, len(entry.segmentIDs), isUrgent)
+	leaveWindow, err := entry.service.commitWindow.admitCommit(ctx, entry.shard.commits, len(entry.segmentIDs), isUrgent)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	defer leaveWindow()
+	defer func() { leaveWindow(len(outcomes) > 0) }()
 	if segments, err = metadata.GetSegmentsForChange(ctx, entry.shard.group, entry.segmentIDs); err != nil {
 		return nil, nil, nil, err
 	}

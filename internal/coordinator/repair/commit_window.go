@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,6 +20,8 @@ const (
 	// saturatedSegmentInterval leaves a saturated process 1,250 segments a second for each processor, which
 	// take a quarter of it.
 	saturatedSegmentInterval = 800 * time.Microsecond
+	// maxCommitAge is the time for which a commit counts against the window. A shard can have a leader and no write quorum.
+	maxCommitAge = time.Second
 )
 
 // commitWindow keeps the commits of repairs behind customers' requests. Goroutines have no priorities, and a saturated
@@ -40,6 +44,16 @@ type admissionQueue struct {
 	lastDueAt time.Time
 }
 
+// shardCommits is the state of one shard in the commitWindow.
+type shardCommits struct {
+	// isSlow is set from when a commit exceeds maxCommitAge until one succeeds within it. The shard's commits then hold
+	// slowPermit instead of a part of the window, so they delay no other shard.
+	isSlow     atomic.Bool
+	slowPermit chan struct{}
+}
+
+func newShardCommits() *shardCommits { return &shardCommits{slowPermit: make(chan struct{}, 1)} }
+
 func newCommitWindow() *commitWindow {
 	processorCount := runtime.GOMAXPROCS(0)
 	return &commitWindow{
@@ -49,6 +63,42 @@ func newCommitWindow() *commitWindow {
 		urgentAdmission:  admissionQueue{permit: make(chan struct{}, 1)},
 		waitForProcessor: processlimit.WaitForIdleProcessor,
 	}
+}
+
+// admitCommit takes at most segmentsPerEntry. The caller of leave states whether the shard has applied an entry.
+func (window *commitWindow) admitCommit(
+	ctx context.Context, shard *shardCommits, segmentCount int, isUrgent bool,
+) (leave func(isApplied bool), err error) {
+	releaseWindow := func() {}
+	if !shard.isSlow.Load() {
+		release, err := window.admitSegments(ctx, segmentCount, isUrgent)
+		if err != nil {
+			return nil, err
+		}
+		releaseWindow = sync.OnceFunc(release)
+	}
+	releasePermit := func() {}
+	// An earlier commit may have exceeded maxCommitAge during that wait.
+	if shard.isSlow.Load() {
+		releaseWindow()
+		select {
+		case shard.slowPermit <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		releasePermit = func() { <-shard.slowPermit }
+	}
+	timer := time.AfterFunc(maxCommitAge, func() {
+		shard.isSlow.Store(true)
+		releaseWindow()
+	})
+	return func(isApplied bool) {
+		if isFast := timer.Stop(); isFast && isApplied {
+			shard.isSlow.Store(false)
+		}
+		releaseWindow()
+		releasePermit()
+	}, nil
 }
 
 // admitSegments takes at most segmentsPerEntry.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
@@ -100,6 +101,43 @@ func TestUrgentCommitWaitsForAtMostOneOther(t *testing.T) {
 		synctest.Wait()
 		if expected := []bool{false, true, false, false}; !slices.Equal(admissions, expected) {
 			t.Errorf("the admitted commits have isUrgent %v, expected %v", admissions, expected)
+		}
+	})
+}
+
+func TestShardsWithoutAWriteQuorumDelayAnotherOnlyOnce(t *testing.T) {
+	const blockedShardCount, commitTimeout = 4, 30 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		window := newCommitWindow()
+		window.segments = semaphore.NewWeighted(segmentsPerEntry)
+		window.waitForProcessor = func(time.Duration) {}
+		ctx := t.Context()
+		for range blockedShardCount {
+			shard := newShardCommits()
+			for range 10 {
+				go func() {
+					for ctx.Err() == nil {
+						if leave, err := window.admitCommit(ctx, shard, segmentsPerEntry, true); err == nil {
+							_ = poll.SleepFor(ctx, commitTimeout) // The loop checks ctx.
+							leave(false)
+						}
+					}
+				}()
+			}
+		}
+		synctest.Wait()
+		shard := newShardCommits()
+		var totalDelay time.Duration
+		for range 100 {
+			startedAt := time.Now()
+			leave, err := window.admitCommit(ctx, shard, segmentsPerEntry, true)
+			testcheck.RequireNoError(t, err)
+			totalDelay += time.Since(startedAt)
+			leave(true)
+			time.Sleep(time.Second)
+		}
+		if maxDelay := blockedShardCount * time.Second; totalDelay > maxDelay {
+			t.Errorf("the commits of the writable shard waited %s in all, expected at most %s", totalDelay, maxDelay)
 		}
 	})
 }

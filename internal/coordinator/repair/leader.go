@@ -40,6 +40,7 @@ type shardTerm struct {
 	shard     ids.ShardID
 	group     replication.Group
 	traffic   *trafficMeter
+	commits   *shardCommits
 	startedAt time.Time
 	// isReportStale is set when a lease may have differed from the scheduler's plan.
 	isReportStale atomic.Bool
@@ -62,7 +63,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		}
 		service.config.Logger.Warn("cannot read repair counters", "shard", shard, "error", err)
 	}
-	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters), startedAt: time.Now()}
+	term := &shardTerm{shard: shard, group: group, traffic: newTrafficMeter(counters), commits: newShardCommits(), startedAt: time.Now()}
 	term.leaseAges.Store(&map[ranking.WorkerID]time.Duration{})
 	term.demand.Store(&bandwidth.Demand{})
 	service.terms[shard].Store(term)
