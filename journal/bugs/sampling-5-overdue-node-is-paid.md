@@ -8,6 +8,7 @@
 
 **What failed.** That alone cost an honest node behind such a route its pay. A proof to a coordinator stops the clock of a pending challenge, but each new control leader forgot the
 proof and advanced the clock once more, until the node was overdue. The clock of an unserving node now waits at half of `containment.overdue` until that leader's route check has ended.
+A node can also be overdue before it is unserving, which `TestWorkersRouteDisqualifiesCheatersAndNoHonestNode` showed. So a proof to a coordinator ends that state of an unserving node.
 
 **Tests.** `TestOverdueNodeIsUnpaidAlsoWhileItIsUnserving`, and `TestPayOfANodeThatNoWorkerReachesIsDeferred` for the route. That test and the case "also overdue" of
 `TestDeferredPayIsReleasedOnlyByATimelyRecovery` used to require the bug.

@@ -115,6 +115,9 @@ func (service *Service) attributeAttempts(
 		known := attempt.collectEvidence(policy, conditions.findCause(attempt), current.fallbackResults[key])
 		result := decideAttempt(known)
 		attempt.Outcome, attempt.Attributable = applyDecision(result, known)
+		// The pay of an unserving node is deferred unless it is overdue, which a proof to a coordinator therefore ends.
+		attempt.LacksOnlyWorkersRoute = known.isOverdue && !known.isEarly && result == decisionExempt &&
+			known.fallback.answer == reputation.OutcomePassed && attempt.node.Facts.HasAny(fleet.Unserving)
 		if result == decisionNeedsRouteCheck || result == decisionNeedsConfirmation {
 			fallback := fallbackAttempt{key, attempt.challenge, result == decisionNeedsConfirmation}
 			fallbacks[key.alias] = append(fallbacks[key.alias], fallback)

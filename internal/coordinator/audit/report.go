@@ -72,6 +72,9 @@ func (service *Service) ReportRound(
 		command.Online = append(command.Online, attempt.NodeOnline)
 		command.Attributable = append(command.Attributable, attempt.Attributable)
 		command.PieceCounts = append(command.PieceCounts, pieceCount)
+		if attempt.LacksOnlyWorkersRoute {
+			command.UnroutedChallengeIds = append(command.UnroutedChallengeIds, uint64(attempt.challenge.ID))
+		}
 	}
 	if err := service.proposer.RecordAttempts(ctx, command); err != nil {
 		return nil, err

@@ -188,6 +188,22 @@ func TestPayOfANodeThatNoWorkerReachesIsDeferred(t *testing.T) {
 	}
 }
 
+func TestProofToACoordinatorDefersThePayOfANodeThatWasOverdueFirst(t *testing.T) {
+	h := newHarness(t, 50)
+	h.setSetting("containment.overdue", "1m")
+	worker := &testWorker{name: "worker"}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker)
+	worker.isUnrouted = isSubject
+	wasOverdue := false
+	h.runWorkers(15*time.Minute, func() {
+		h.waitForFallbackAttempts()
+		wasOverdue = wasOverdue || h.getFacts(subject).HasAny(fleet.ContainmentOverdue)
+	}, worker)
+	if facts := h.getFacts(subject); !wasOverdue || !facts.IsPayDeferred() {
+		t.Errorf("facts are %b and wasOverdue is %t, expected deferred pay after an overdue challenge", facts, wasOverdue)
+	}
+}
+
 func TestWorkerThatCannotDialDoesNotPreventContainment(t *testing.T) {
 	h := newHarness(t, 50)
 	faulty := &testWorker{name: "faulty"}

@@ -81,7 +81,7 @@ type Attempt struct {
 	// BreakerOpen is whether the circuit breaker is open. A failure then marks the slot lost but
 	// remains a pending challenge, and counts only if it recurs after the circuit breaker is closed.
 	BreakerOpen bool
-	// LacksOnlyWorkersRoute is set only by leaders of feature.Version3. It clears PendingChallenge.Overdue.
+	// LacksOnlyWorkersRoute is whether an unserving node has proven the share to a coordinator. It clears PendingChallenge.Overdue.
 	LacksOnlyWorkersRoute bool
 	// PieceCount is the number of pieces that the node holds.
 	PieceCount int64
