@@ -54,6 +54,10 @@ func getAudience(fullMethod string) audience {
 // authorizeRequest runs on the request headers, before any of the body is read.
 func (access accessControl) authorizeRequest(ctx context.Context, request *tap.Info) (context.Context, error) {
 	if request.FullMethodName == clusterpb.Topology_GetTopology_FullMethodName {
+		// Every program calls it after its start, and then regularly.
+		if client := peerauth.GetPeer(ctx); client.Role != "" && client.Role != pki.RoleCoordinator {
+			access.guard.RecordRelease(client, feature.GetCallerVersion(ctx) < feature.Version4)
+		}
 		return ctx, nil // Without a route, a revoked client would report a timeout instead of the cause.
 	}
 	if err := access.checkCertificate(peerauth.GetPeer(ctx), request.FullMethodName); err != nil {

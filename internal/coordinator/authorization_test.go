@@ -25,7 +25,7 @@ func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
 	testcheck.RequireNoError(t, err)
 	return accessControl{
 		state:            state,
-		certificates:     certificatePolicy{state, pki.Authorities{nil}},
+		certificates:     certificatePolicy{state, pki.Authorities{nil}, &credentialFile{}},
 		checkFresh:       func() error { return nil },
 		isAdmittedByPeer: func(name string) bool { return name == "admitted" },
 	}
@@ -33,7 +33,7 @@ func newLockedAccess(t *testing.T, lock *securitypb.AccessLock) accessControl {
 
 func TestCertificatesAreRefusedWhileARevocationMayBeMissing(t *testing.T) {
 	stale := accessControl{state: control.NewState(), checkFresh: func() error { return rpcerror.ErrUnavailable }}
-	stale.certificates = certificatePolicy{stale.state, pki.Authorities{nil}}
+	stale.certificates = certificatePolicy{stale.state, pki.Authorities{nil}, &credentialFile{}}
 	locked := newLockedAccess(t, &securitypb.AccessLock{AdminName: "new", CoordinatorNames: []string{"a"}})
 	unavailable := rpcerror.ErrUnavailable
 	lockError := controlerror.ErrAccessLocked
@@ -78,7 +78,7 @@ func TestEarlierGenerationIsUnavailableOnlyWhileTheReplicaIsEmpty(t *testing.T) 
 			generation ids.SecretsGeneration
 			expected   error
 		}{{empty, 0, rpcerror.ErrUnavailable}, {empty, 1, nil}, {filled, 0, nil}} {
-			test.access.certificates = certificatePolicy{test.access.state, pki.Authorities{nil, nil}}
+			test.access.certificates = certificatePolicy{test.access.state, pki.Authorities{nil, nil}, &credentialFile{}}
 			client := peerauth.Peer{Role: pki.RoleCoordinator, Name: "a", Generation: test.generation}
 			if err := test.access.checkCertificate(client, method); !errors.Is(err, test.expected) {
 				t.Errorf("%s at applied index %d returned %v for generation %d, expected %v",

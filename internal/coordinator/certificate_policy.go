@@ -3,6 +3,7 @@ package coordinator
 import (
 	"crypto/x509"
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
@@ -15,15 +16,27 @@ import (
 type certificatePolicy struct {
 	*control.State
 	authorities pki.Authorities
+	file        *credentialFile
 }
 
-// GetRequiredGeneration returns the newest generation while the replica is empty. A holder of earlier secrets
+// GetRequiredGeneration returns the newest generation while the disk is empty. A holder of earlier secrets
 // could otherwise give it a history of their own.
 func (policy certificatePolicy) GetRequiredGeneration() ids.SecretsGeneration {
-	if policy.GetAppliedIndex() == 0 {
-		return policy.authorities.GetNewestGeneration()
+	if policy.GetAppliedIndex() > 0 {
+		return policy.GetActiveGeneration()
 	}
-	return policy.GetActiveGeneration()
+	if known := policy.file.known.Load(); known != nil {
+		return min(known.ActiveGeneration, policy.authorities.GetNewestGeneration())
+	}
+	return policy.authorities.GetNewestGeneration()
+}
+
+// IsRevoked also has the revocations of a deleted replica, until the next one arrives.
+func (policy certificatePolicy) IsRevoked(role pki.Role, name string) bool {
+	if known := policy.file.known.Load(); known != nil && policy.GetAppliedIndex() == 0 {
+		return slices.Contains(known.RevokedNames[string(role)], name)
+	}
+	return policy.State.IsRevoked(role, name)
 }
 
 // GetActiveGeneration is at most the newest in the authority file. A coordinator stops if it lacks the active one.
@@ -33,12 +46,11 @@ func (policy certificatePolicy) GetActiveGeneration() ids.SecretsGeneration {
 
 // checkWhileEmpty returns rpcerror.ErrUnavailable for a role certificate that only the missing state could admit.
 func (policy certificatePolicy) checkWhileEmpty(client peerauth.Peer) error {
-	newest := policy.authorities.GetNewestGeneration()
-	if client.Role == "" || client.Generation >= newest || policy.GetAppliedIndex() > 0 {
+	if client.Role == "" || policy.GetAppliedIndex() > 0 || client.Generation >= policy.GetRequiredGeneration() {
 		return nil
 	}
 	return fmt.Errorf("%q has generation %d, and a coordinator with an empty disk requires %d: %w",
-		client.Name, client.Generation, newest, rpcerror.ErrUnavailable)
+		client.Name, client.Generation, policy.GetRequiredGeneration(), rpcerror.ErrUnavailable)
 }
 
 func (policy certificatePolicy) listRequiredAuthorities() pki.Authorities {

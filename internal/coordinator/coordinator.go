@@ -52,7 +52,9 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 		return err
 	}
 	machines := newStateMachines()
-	certificates := certificatePolicy{State: machines.control, authorities: settings.Authorities}
+	certificates := certificatePolicy{
+		State: machines.control, authorities: settings.Authorities, file: loadCredentialFile(settings.DataDirectory, logger),
+	}
 	pki.RequireEndorsement(routerConfig.TLS, certificates.listRequiredAuthorities)
 	var host *replication.Host
 	incarnationFence, err := fence.New(fence.Config{
@@ -139,6 +141,7 @@ func Run(ctx context.Context, settings *config.Coordinator, logger *slog.Logger)
 	})
 
 	loops = append(loops, guard.Run, changeLog.Run, keyVerifier.runUntilVerified, keyVerifier.watchActivations)
+	loops = append(loops, func(ctx context.Context) error { return certificates.file.followState(ctx, machines.control) })
 	loops = append(loops, incarnationFence.Run, resolver.resolveConflicts)
 	loops = append(loops, func(ctx context.Context) error { return trackControlWeight(ctx, machines.control, host) })
 

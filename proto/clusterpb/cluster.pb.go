@@ -27,9 +27,12 @@ type Identity struct {
 	ClusterId   uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Present in an answer unless access is locked.
-	Admission     *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admission  *Admission `protobuf:"bytes,3,opt,name=admission,proto3" json:"admission,omitempty"`
+	IsUnlocked bool       `protobuf:"varint,6,opt,name=is_unlocked,json=isUnlocked,proto3" json:"is_unlocked,omitempty"`
+	// Present while an override is unconfirmed and access is locked: restorepb.Incarnation.last_confirmed_number.
+	LastConfirmedIncarnation *uint64 `protobuf:"varint,7,opt,name=last_confirmed_incarnation,json=lastConfirmedIncarnation,proto3,oneof" json:"last_confirmed_incarnation,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -81,6 +84,20 @@ func (x *Identity) GetAdmission() *Admission {
 		return x.Admission
 	}
 	return nil
+}
+
+func (x *Identity) GetIsUnlocked() bool {
+	if x != nil {
+		return x.IsUnlocked
+	}
+	return false
+}
+
+func (x *Identity) GetLastConfirmedIncarnation() uint64 {
+	if x != nil && x.LastConfirmedIncarnation != nil {
+		return *x.LastConfirmedIncarnation
+	}
+	return 0
 }
 
 // Admission tells a replica that has missed the end of an access lock whom it may replicate with.
@@ -399,12 +416,16 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\x94\x01\n" +
+	"\x17clusterpb/cluster.proto\x12\x12nimbara.cluster.v1\"\x97\x02\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12;\n" +
-	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmissionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"]\n" +
+	"\tadmission\x18\x03 \x01(\v2\x1d.nimbara.cluster.v1.AdmissionR\tadmission\x12\x1f\n" +
+	"\vis_unlocked\x18\x06 \x01(\bR\n" +
+	"isUnlocked\x12A\n" +
+	"\x1alast_confirmed_incarnation\x18\a \x01(\x04H\x00R\x18lastConfirmedIncarnation\x88\x01\x01B\x1d\n" +
+	"\x1b_last_confirmed_incarnationJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"]\n" +
 	"\tAdmission\x12#\n" +
 	"\rcontrol_index\x18\x01 \x01(\x04R\fcontrolIndex\x12+\n" +
 	"\x11coordinator_names\x18\x02 \x03(\tR\x10coordinatorNames\"\x14\n" +
@@ -474,6 +495,7 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
+	file_clusterpb_cluster_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -485,9 +485,11 @@ type NodeProfile struct {
 	Contact       string                 `protobuf:"bytes,2,opt,name=contact,proto3" json:"contact,omitempty"`
 	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The node does not answer at its address.
-	Unreachable   bool `protobuf:"varint,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unreachable bool `protobuf:"varint,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// From feature version 5: the generation of the secrets that the node requires of a coordinator. Release v0.3.0 has only 0.
+	RequiredGeneration uint32 `protobuf:"varint,20,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeProfile) Reset() {
@@ -546,6 +548,13 @@ func (x *NodeProfile) GetUnreachable() bool {
 		return x.Unreachable
 	}
 	return false
+}
+
+func (x *NodeProfile) GetRequiredGeneration() uint32 {
+	if x != nil {
+		return x.RequiredGeneration
+	}
+	return 0
 }
 
 // After the control time since until that of the next record, the wall clock is ahead by offset.
@@ -1754,12 +1763,13 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12!\n" +
 	"\ftoken_digest\x18< \x01(\tR\vtokenDigest\x12*\n" +
 	"\x11pending_key_count\x18F \x01(\rR\x0fpendingKeyCount\x12-\n" +
-	"\x13next_key_created_at\x18G \x01(\x03R\x10nextKeyCreatedAt\"\x8a\x01\n" +
+	"\x13next_key_created_at\x18G \x01(\x03R\x10nextKeyCreatedAt\"\xbb\x01\n" +
 	"\vNodeProfile\x12%\n" +
 	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18\x02 \x01(\tR\acontact\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12 \n" +
-	"\vunreachable\x18\x04 \x01(\bR\vunreachable\";\n" +
+	"\vunreachable\x18\x04 \x01(\bR\vunreachable\x12/\n" +
+	"\x13required_generation\x18\x14 \x01(\rR\x12requiredGeneration\";\n" +
 	"\vClockOffset\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\":\n" +

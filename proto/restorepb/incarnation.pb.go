@@ -50,6 +50,8 @@ type Incarnation struct {
 	// Set by an override until its command has seen nodes follow. Until then only a wall clock orders
 	// this history before or after that of another override.
 	IsUnconfirmed bool `protobuf:"varint,12,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// Present until this override is confirmed or unlocked: the last incarnation of its history that was. The state machine sets it, from feature version 5 on.
+	LastConfirmedNumber *uint64 `protobuf:"varint,22,opt,name=last_confirmed_number,json=lastConfirmedNumber,proto3,oneof" json:"last_confirmed_number,omitempty"`
 	// The generation of the secrets that was active in the restored backup. From feature version 5 on.
 	BackupGeneration uint32 `protobuf:"varint,20,opt,name=backup_generation,json=backupGeneration,proto3" json:"backup_generation,omitempty"`
 	// The number of nodes that may still join by JoinNode.has_outdated_ticket.
@@ -170,6 +172,13 @@ func (x *Incarnation) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *Incarnation) GetLastConfirmedNumber() uint64 {
+	if x != nil && x.LastConfirmedNumber != nil {
+		return *x.LastConfirmedNumber
+	}
+	return 0
 }
 
 func (x *Incarnation) GetBackupGeneration() uint32 {
@@ -744,7 +753,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb7\x04\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x8a\x05\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -760,9 +769,11 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\bis_trial\x18\n" +
 	" \x01(\bR\aisTrial\x12)\n" +
 	"\x10keeps_challenges\x18\v \x01(\bR\x0fkeepsChallenges\x12%\n" +
-	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\x12+\n" +
+	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\x127\n" +
+	"\x15last_confirmed_number\x18\x16 \x01(\x04H\x00R\x13lastConfirmedNumber\x88\x01\x01\x12+\n" +
 	"\x11backup_generation\x18\x14 \x01(\rR\x10backupGeneration\x122\n" +
-	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimit\"\xd3\x04\n" +
+	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimitB\x18\n" +
+	"\x16_last_confirmed_number\"\xd3\x04\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +
 	"\x13record_listed_nodes\x18\x02 \x01(\v2%.nimbara.restore.v1.RecordListedNodesH\x00R\x11recordListedNodes\x12W\n" +
@@ -842,6 +853,7 @@ func file_restorepb_incarnation_proto_init() {
 	if File_restorepb_incarnation_proto != nil {
 		return
 	}
+	file_restorepb_incarnation_proto_msgTypes[0].OneofWrappers = []any{}
 	file_restorepb_incarnation_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_StartIncarnation)(nil),
 		(*Command_RecordListedNodes)(nil),

@@ -265,9 +265,11 @@ type Installation struct {
 	// ROLE/NAME of each connected process whose certificate has a lower generation.
 	OutdatedPeers []string `protobuf:"bytes,4,rep,name=outdated_peers,json=outdatedPeers,proto3" json:"outdated_peers,omitempty"`
 	// If set, the coordinator has not answered, and only name is valid.
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// ROLE/NAME of each connected process of release v0.3.0, which accepts a coordinator of any generation.
+	EarlyReleasePeers []string `protobuf:"bytes,6,rep,name=early_release_peers,json=earlyReleasePeers,proto3" json:"early_release_peers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Installation) Reset() {
@@ -333,6 +335,13 @@ func (x *Installation) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Installation) GetEarlyReleasePeers() []string {
+	if x != nil {
+		return x.EarlyReleasePeers
+	}
+	return nil
 }
 
 type GetRewrapProgressRequest struct {
@@ -486,8 +495,10 @@ type SecretsStatus struct {
 	OutdatedAccessKeyCount uint64 `protobuf:"varint,9,opt,name=outdated_access_key_count,json=outdatedAccessKeyCount,proto3" json:"outdated_access_key_count,omitempty"`
 	HasOutdatedOrderKey    bool   `protobuf:"varint,10,opt,name=has_outdated_order_key,json=hasOutdatedOrderKey,proto3" json:"has_outdated_order_key,omitempty"`
 	HasOutdatedWebhook     bool   `protobuf:"varint,11,opt,name=has_outdated_webhook,json=hasOutdatedWebhook,proto3" json:"has_outdated_webhook,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The nodes that have not left, and accept a coordinator of an earlier generation. It is 0 below feature version 5.
+	OutdatedNodeCount uint32 `protobuf:"varint,12,opt,name=outdated_node_count,json=outdatedNodeCount,proto3" json:"outdated_node_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SecretsStatus) Reset() {
@@ -595,6 +606,13 @@ func (x *SecretsStatus) GetHasOutdatedWebhook() bool {
 		return x.HasOutdatedWebhook
 	}
 	return false
+}
+
+func (x *SecretsStatus) GetOutdatedNodeCount() uint32 {
+	if x != nil {
+		return x.OutdatedNodeCount
+	}
+	return 0
 }
 
 type ListOutdatedKeysRequest struct {
@@ -829,7 +847,7 @@ const file_securitypb_secrets_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\"\x18\n" +
-	"\x16GetInstallationRequest\"\x97\x01\n" +
+	"\x16GetInstallationRequest\"\xc7\x01\n" +
 	"\fInstallation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -837,13 +855,14 @@ const file_securitypb_secrets_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12%\n" +
 	"\x0eoutdated_peers\x18\x04 \x03(\tR\routdatedPeers\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"0\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12.\n" +
+	"\x13early_release_peers\x18\x06 \x03(\tR\x11earlyReleasePeers\"0\n" +
 	"\x18GetRewrapProgressRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"h\n" +
 	"\x0eRewrapProgress\x12-\n" +
 	"\x03row\x18\x01 \x01(\v2\x1b.nimbara.shard.v1.RewrapRowR\x03row\x12'\n" +
 	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\x19\n" +
-	"\x17GetSecretsStatusRequest\"\xa6\x04\n" +
+	"\x17GetSecretsStatusRequest\"\xd6\x04\n" +
 	"\rSecretsStatus\x12+\n" +
 	"\x11active_generation\x18\x01 \x01(\rR\x10activeGeneration\x12E\n" +
 	"\fcoordinators\x18\x02 \x03(\v2!.nimbara.security.v1.InstallationR\fcoordinators\x12)\n" +
@@ -857,7 +876,8 @@ const file_securitypb_secrets_proto_rawDesc = "" +
 	"\x19outdated_access_key_count\x18\t \x01(\x04R\x16outdatedAccessKeyCount\x123\n" +
 	"\x16has_outdated_order_key\x18\n" +
 	" \x01(\bR\x13hasOutdatedOrderKey\x120\n" +
-	"\x14has_outdated_webhook\x18\v \x01(\bR\x12hasOutdatedWebhook\"4\n" +
+	"\x14has_outdated_webhook\x18\v \x01(\bR\x12hasOutdatedWebhook\x12.\n" +
+	"\x13outdated_node_count\x18\f \x01(\rR\x11outdatedNodeCount\"4\n" +
 	"\x17ListOutdatedKeysRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\tR\aafterId\"@\n" +
 	"\vOutdatedKey\x12\x0e\n" +

@@ -33,6 +33,9 @@ type Guard struct {
 	list        List
 	authorities pki.Authorities
 
+	// earlyReleasePeers has the ROLE/NAME of each certificate whose last call was from a program that ignores generations.
+	earlyReleasePeers sync.Map
+
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 	// connectedNames has the name of each certificate that has had a connection, by role.
@@ -52,12 +55,36 @@ func (guard *Guard) isRevoked(peer peerauth.Peer) bool {
 }
 
 // ListOutdatedPeers returns ROLE/NAME for each open connection whose certificate is below generation.
-func (guard *Guard) ListOutdatedPeers(generation ids.SecretsGeneration) (identities []string) {
+func (guard *Guard) ListOutdatedPeers(generation ids.SecretsGeneration) []string {
+	return guard.listConnectedPeers(func(peer peerauth.Peer) bool { return peer.Generation < generation })
+}
+
+// RecordRelease follows a call of peer. isEarly holds if its program accepts a coordinator of any generation.
+func (guard *Guard) RecordRelease(peer peerauth.Peer, isEarly bool) {
+	switch _, wasEarly := guard.earlyReleasePeers.Load(formatIdentity(peer)); {
+	case isEarly && !wasEarly:
+		guard.earlyReleasePeers.Store(formatIdentity(peer), true)
+	case wasEarly && !isEarly:
+		guard.earlyReleasePeers.Delete(formatIdentity(peer))
+	}
+}
+
+// ListEarlyReleasePeers returns ROLE/NAME for each open connection of such a program.
+func (guard *Guard) ListEarlyReleasePeers() []string {
+	return guard.listConnectedPeers(func(peer peerauth.Peer) bool {
+		_, isEarly := guard.earlyReleasePeers.Load(formatIdentity(peer))
+		return isEarly
+	})
+}
+
+func formatIdentity(peer peerauth.Peer) string { return string(peer.Role) + "/" + peer.Name }
+
+func (guard *Guard) listConnectedPeers(matches func(peerauth.Peer) bool) (identities []string) {
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
 	for tracked := range guard.connections {
-		if tracked.peer.Generation < generation && !guard.isRevoked(tracked.peer) {
-			identities = append(identities, string(tracked.peer.Role)+"/"+tracked.peer.Name)
+		if matches(tracked.peer) && !guard.isRevoked(tracked.peer) {
+			identities = append(identities, formatIdentity(tracked.peer))
 		}
 	}
 	slices.Sort(identities)

@@ -49,7 +49,7 @@ func (change *Change) unlockAccess(request *securitypb.UnlockAccessRequest) erro
 	}
 	change.Store.Delete(accessLockKey)
 	change.state.security.accessLock.Store(nil)
-	change.state.incarnation.deleteFleetBaseline(change)
+	change.state.incarnation.observeUnlock(change)
 	return nil
 }
 

@@ -80,6 +80,12 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 			record.OutdatedTicketLimit = previous.OutdatedTicketLimit
 			record.UnconfirmedAddresses = previous.UnconfirmedAddresses
 		}
+		if record.IsUnconfirmed && change.FeatureVersion >= feature.Version5 {
+			record.LastConfirmedNumber = new(uint64(change.state.GetAnnouncedIncarnation()))
+			if previous := module.record.Load(); previous != nil && previous.LastConfirmedNumber != nil {
+				record.LastConfirmedNumber = previous.LastConfirmedNumber
+			}
+		}
 		// A control group that has lost entries has already skipped aliases.
 		return nil, change.startIncarnation(record)
 	case *restorepb.Command_RecordListedNodes:
@@ -138,8 +144,19 @@ func (module *incarnationModule) confirmIncarnation(change *Change, number uint6
 			number, record.GetNumber(), controlerror.ErrConflict)
 	}
 	record.IsUnconfirmed = false
+	record.LastConfirmedNumber = nil
 	module.storeRecord(change, record)
 	return nil
+}
+
+// observeUnlock makes an override as binding as a confirmed one, because it now accepts writes.
+func (module *incarnationModule) observeUnlock(change *Change) {
+	module.deleteFleetBaseline(change)
+	if record := module.record.Load(); record != nil && record.LastConfirmedNumber != nil {
+		record = proto.CloneOf(record)
+		record.LastConfirmedNumber = nil
+		module.storeRecord(change, record)
+	}
 }
 
 // voidChallenges has an effect at most once in each incarnation.

@@ -70,6 +70,9 @@ func (service *nodeService) Heartbeat(
 		response.AddressError = addressErr.Error()
 	}
 	profile := newNodeProfile(request)
+	if request.AuthorityCount > 0 && service.replica.group.GetFeatureVersion() >= feature.Version5 {
+		profile.RequiredGeneration = min(request.AuthorityCount-1, uint32(service.config.Authorities.GetNewestGeneration()))
+	}
 	hasDialFailed := addressErr != nil && !errors.Is(addressErr, errVerificationPending)
 	profile.Unreachable = !isReachable && (hasDialFailed || node.GetProfile().GetUnreachable())
 	service.profiles.observeProfile(node, profile)

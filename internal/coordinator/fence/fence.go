@@ -82,21 +82,36 @@ func New(config Config) (*Fence, error) {
 
 // getIdentity returns what this coordinator states to others.
 func (fence *Fence) getIdentity() *clusterpb.Identity {
-	return &clusterpb.Identity{
-		ClusterId:   fence.config.GetClusterID(),
-		Incarnation: uint64(fence.config.State.GetAnnouncedIncarnation()),
+	state := fence.config.State
+	identity := &clusterpb.Identity{
+		ClusterId: fence.config.GetClusterID(), Incarnation: uint64(state.GetAnnouncedIncarnation()), IsUnlocked: state.GetAccessLock() == nil,
 	}
+	if record := state.GetIncarnationRecord(); record != nil && !identity.IsUnlocked {
+		identity.LastConfirmedIncarnation = record.LastConfirmedNumber
+	}
+	return identity
+}
+
+// precedesRestore reports whether overridden is an unconfirmed override of a history that restored had already replaced.
+// Only a wall clock gave it the higher incarnation, and it has accepted no write.
+func precedesRestore(overridden, restored *clusterpb.Identity) bool {
+	return isOtherCluster(overridden, restored) && restored.GetIsUnlocked() &&
+		overridden.LastConfirmedIncarnation != nil && *overridden.LastConfirmedIncarnation < restored.GetIncarnation()
+}
+
+func isOtherCluster(left, right *clusterpb.Identity) bool {
+	return left.GetClusterId() != 0 && right.GetClusterId() != 0 && left.ClusterId != right.ClusterId
 }
 
 // observePeer records the identity of an authenticated coordinator.
 func (fence *Fence) observePeer(peer *clusterpb.Identity) {
 	local := fence.getIdentity()
-	if peer.GetIncarnation() <= local.Incarnation {
+	if precedesRestore(peer, local) || peer.GetIncarnation() <= local.Incarnation && !precedesRestore(local, peer) {
 		return
 	}
 	_ = fence.peers.Observe(ids.Incarnation(peer.Incarnation)) // Only the highest value matters.
 	// Within one replication cluster, the local replicas catch up by themselves.
-	if local.ClusterId == 0 || peer.ClusterId == 0 || peer.ClusterId == local.ClusterId {
+	if !isOtherCluster(local, peer) {
 		return
 	}
 	reason := fmt.Errorf("the cluster was restored as incarnation %d, and this data directory has incarnation %d; "+

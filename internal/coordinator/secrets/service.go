@@ -60,9 +60,10 @@ type Service struct {
 	State      *control.State
 	Groups     replication.Groups
 	Peers      *router.Router
-	// ListMembers is that of replication.Host, and ListOutdatedPeers that of revocation.Guard.
-	ListMembers       func() []replication.Member
-	ListOutdatedPeers func(ids.SecretsGeneration) []string
+	// ListMembers is that of replication.Host, and the next two those of revocation.Guard.
+	ListMembers           func() []replication.Member
+	ListOutdatedPeers     func(ids.SecretsGeneration) []string
+	ListEarlyReleasePeers func() []string
 	// WaitForAllCoordinators is that of controlapi.Server.
 	WaitForAllCoordinators func(context.Context) (unconfirmedNames []string, err error)
 	FetchReports           func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error)
@@ -85,7 +86,7 @@ func (service *Service) GetInstallation(context.Context, *pb.GetInstallationRequ
 	generation := service.Installed.Keys.GetNewestGeneration()
 	return &pb.Installation{
 		Name: service.Name, Generation: uint32(generation), Digest: service.Installed.computeDigest(),
-		OutdatedPeers: service.ListOutdatedPeers(generation),
+		OutdatedPeers: service.ListOutdatedPeers(generation), EarlyReleasePeers: service.ListEarlyReleasePeers(),
 	}, nil
 }
 

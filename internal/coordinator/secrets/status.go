@@ -8,6 +8,8 @@ import (
 
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -73,6 +75,12 @@ func (service *Service) GetSecretsStatus(ctx context.Context, _ *pb.GetSecretsSt
 	}
 	if err := state.checkActivation(); err != nil {
 		status.ActivationError = err.Error()
+	}
+	for _, node := range service.State.ListNodes() {
+		isOutdated := !fleet.Facts(node.Facts).IsFinal() && node.Profile.GetRequiredGeneration() < status.ActiveGeneration
+		if isOutdated && service.getControlGroup().GetFeatureVersion() >= feature.Version5 {
+			status.OutdatedNodeCount++
+		}
 	}
 	for _, report := range reports {
 		status.SegmentCount += report.SegmentCount

@@ -23,7 +23,7 @@ const (
 )
 
 var errUnconfirmedOverride = errors.New("too few nodes followed the override while it ran, so other coordinators " +
-	"may have accepted writes under a later one, and an unlock would discard those. If there was no later override, " +
+	"may have accepted writes under another override or a restore, and an unlock would discard those. If there was neither, " +
 	`repeat "nimbara admin coordinator override-recovery" while the nodes are online`)
 
 // FetchAccessLock returns nil while access is unlocked.

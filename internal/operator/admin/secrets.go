@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,21 +41,25 @@ type InstalledSecrets struct {
 // securitypb.SecretsStatus describes the fields.
 type SecretsStatus struct {
 	ActiveGeneration uint32 `json:"active_generation"`
-	// IsRetired holds if a rotation has been activated, and nothing stored or accepted depends on an earlier generation.
+	// AreKeysReplaced holds if a rotation has been activated, and no key that the coordinators store or accept is of an earlier generation.
+	AreKeysReplaced bool `json:"are_keys_replaced"`
+	// IsRetired also requires that no known process accepts a coordinator of an earlier generation.
 	IsRetired bool `json:"is_retired"`
 	// HasPendingGeneration holds if a coordinator has secrets that are not active yet.
 	HasPendingGeneration bool               `json:"has_pending_generation"`
 	ActivationError      string             `json:"activation_error,omitempty"`
 	Coordinators         []InstalledSecrets `json:"coordinators"`
 
-	ShardCount             uint32 `json:"shard_count"`
-	RewrappedShardCount    uint32 `json:"rewrapped_shard_count"`
-	SegmentCount           uint64 `json:"segment_count"`
-	RewrappedKeyCount      uint64 `json:"rewrapped_key_count"`
-	DamagedKeyCount        uint64 `json:"damaged_key_count"`
-	OutdatedAccessKeyCount uint64 `json:"outdated_access_key_count"`
-	HasOutdatedOrderKey    bool   `json:"has_outdated_order_key"`
-	HasOutdatedWebhook     bool   `json:"has_outdated_webhook"`
+	ShardCount             uint32   `json:"shard_count"`
+	RewrappedShardCount    uint32   `json:"rewrapped_shard_count"`
+	SegmentCount           uint64   `json:"segment_count"`
+	RewrappedKeyCount      uint64   `json:"rewrapped_key_count"`
+	DamagedKeyCount        uint64   `json:"damaged_key_count"`
+	OutdatedAccessKeyCount uint64   `json:"outdated_access_key_count"`
+	HasOutdatedOrderKey    bool     `json:"has_outdated_order_key"`
+	HasOutdatedWebhook     bool     `json:"has_outdated_webhook"`
+	OutdatedNodeCount      uint32   `json:"outdated_node_count"`
+	EarlyReleasePeers      []string `json:"early_release_peers,omitempty"`
 }
 
 // GetSecretsStatus returns the progress of the last rotation.
@@ -74,18 +79,22 @@ func (client *Client) GetSecretsStatus(ctx context.Context) (SecretsStatus, erro
 		OutdatedAccessKeyCount: reply.OutdatedAccessKeyCount,
 		HasOutdatedOrderKey:    reply.HasOutdatedOrderKey,
 		HasOutdatedWebhook:     reply.HasOutdatedWebhook,
+		OutdatedNodeCount:      reply.OutdatedNodeCount,
 	}
-	status.IsRetired = status.ActiveGeneration > 0 && status.RewrappedShardCount == status.ShardCount &&
+	status.AreKeysReplaced = status.ActiveGeneration > 0 && status.RewrappedShardCount == status.ShardCount &&
 		status.OutdatedAccessKeyCount == 0 && !status.HasOutdatedOrderKey && !status.HasOutdatedWebhook
 	for _, installed := range reply.Coordinators {
 		status.Coordinators = append(
 			status.Coordinators, InstalledSecrets{installed.Name, installed.Generation, installed.Error},
 		)
+		status.EarlyReleasePeers = append(status.EarlyReleasePeers, installed.EarlyReleasePeers...)
 		if installed.Generation > status.ActiveGeneration {
 			status.HasPendingGeneration = true
 			status.ActivationError = reply.ActivationError
 		}
 	}
+	status.EarlyReleasePeers = slices.Compact(slices.Sorted(slices.Values(status.EarlyReleasePeers)))
+	status.IsRetired = status.AreKeysReplaced && status.OutdatedNodeCount == 0 && len(status.EarlyReleasePeers) == 0
 	return status, nil
 }
 

@@ -41,6 +41,9 @@ func writeSecretsStatus(output io.Writer, status admin.SecretsStatus) {
 	case status.HasPendingGeneration:
 		writeLine(`Run "nimbara admin secrets activate".`)
 	}
+	if len(status.EarlyReleasePeers) > 0 {
+		writeLine("%q run release v0.3.0, which accepts a coordinator of any generation: upgrade them.", status.EarlyReleasePeers)
+	}
 	if status.ActiveGeneration == 0 {
 		return
 	}
@@ -59,6 +62,13 @@ func writeSecretsStatus(output io.Writer, status admin.SecretsStatus) {
 	}
 	if status.HasOutdatedWebhook {
 		writeLine("The webhook has an earlier secret: set it again.")
+	}
+	if status.OutdatedNodeCount > 0 {
+		writeLine("%d nodes still accept a coordinator of an earlier generation, because they have been offline since, or run "+
+			`release v0.3.0 or earlier: see "nimbara admin nodes", and drain those that are not upgraded.`, status.OutdatedNodeCount)
+	}
+	if status.AreKeysReplaced && !status.IsRetired {
+		writeLine("No key of an earlier generation remains.")
 	}
 	if status.IsRetired {
 		writeLine("The earlier generations are retired.")
