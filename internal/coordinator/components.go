@@ -166,7 +166,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 	}
 	secretsService := &secrets.Service{
 		Name: with.name, Installed: with.installed, MasterKeys: with.masterKeys, State: state, Groups: host, Peers: peers,
-		ListMembers: host.ListMembers, ListOutdatedPeers: with.guard.ListOutdatedPeers,
+		ListMembers: host.ListMembers, ListOutdatedPeers: with.guard.ListOutdatedPeers, ListEarlyReleasePeers: with.guard.ListEarlyReleasePeers,
 		WaitForAllCoordinators: controlServer.WaitForAllCoordinators, FetchReports: fetchReports,
 		HasOutdatedWebhook: webhooks.HasOutdatedSecret, Logger: logger,
 	}
