@@ -50,6 +50,11 @@ These are three runs each on 8 cores of an otherwise idle machine, with the comm
 
 On `--links random`, one node was contained in each of three runs. That profile takes links down for up to 6 s, against the local `audit.timeout` of 4 s. In a fourth, traced run, the node's link was down for 5.5 s before repair began.
 
+## Containment on random links
+
+Eleven later runs of that benchmark logged each outage of a link and each timeout. Eight had the addresses that relate the two. Every containment in them followed an outage of that
+node's own link, of 4.8 to 6.0 s, and came from the challenge that this outage had delayed beyond the local `audit.timeout` of 4 s. None was caused by load. The default timeout is 15 s.
+
 ## The cost for detection
 
 A slow challenge counts for two intervals, which pays for its idle time. The simulated node that trickles at 50 kB/s is unserving 364 s after its failed read in the median and 448 s at the 99th percentile,

@@ -50,5 +50,23 @@ after 200 s.
 It was undone, because it [cost honest nodes their pay](probes-1-spare-challenges-fill-idle-link.md) on real links.
 Requiring credit for the whole piece passed the simulation and found no real cheater. A short interval or a small budget never accumulates that much.
 
+**Fix.** A *spare challenge* reads a whole piece from a node that has had none, and no large real read, for 60 intervals. It comes after the range challenges, and both
+roles share its timer. Each reporter runs one at a time, and none while it is congested, which removes the cause of probes-1. The node has since learned to
+[yield to a challenge](probes-2-go-clients-make-slow-node-unpaid.md). In one simulation of each size, with two gateways, two workers and 20 cheaters:
+
+| Unread nodes | Stalls whole pieces: median; longest (before) | Stalls ranges too (before) | Challenge traffic (before) |
+|---|---|---|---|
+| 84 | 7; 11 min (186; 445) | 6; 10 min (4; 8) | 0.37 MB/s (0.05) |
+| 400 | 6; 11 min (198; 476) | 6; 10 min (5; 10) | 1.75 MB/s (0.23) |
+| 2,000 | 18; 42 min (195; 478) | 5; 8 min (5; 10) | 2.77 MB/s (1.18) |
+| 5,000 | 188; 440 min (149; 486) | 6; 10 min (5; 10) | 2.99 MB/s (2.92) |
+
+From feature version 5, the checkpoint also has the sum of [first challenges](../shared-lines.md#first-challenges), which a new control leader used to reset.
+
+**Tests.** `TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes` and `TestCheckpointKeepsScoresAndRecurrencePenalties`.
+
+**Cost.** An unread node of a small fleet sends about 370 MB a day instead of 40. Six honest nodes of different subnets on a line of 110 kB/s got a verdict in 42 of 100 simulated
+trials instead of 36; five other lines had the same counts as before.
+
 **What remains.** A whole piece from 20,000 nodes to both roles every 15 minutes would need about 100 MB/s, ten times `audit.bandwidth_limit`.
-`TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes` is the expected failure.
+`TestOneOfManyUnreadNodesThatStallsOnlyWholePiecesLosesHealthInMinutes` is the expected failure.

@@ -44,3 +44,20 @@ These alternatives were rejected by reasoning, and not built:
 - Keeping only the first range or a random one. The owner can cause any number of decoys, and before any customer's read.
 - Repeating every range. That adds up to a whole piece to each honest node that is overloaded, and a node can recognize a repetition.
 - A shorter timeout. An honest link of 1 Mbit/s with 60 readers also takes a minute, and a cheater can serve just within any timeout.
+
+## A limit on the exempt time
+
+All of the remaining cheats leave real reads unserved, and rely on load to excuse them. For hours such a node's reports can equal those of an honest node with a full link, which must get no verdict.
+
+**Fix.** The real reads of a loaded node have a cumulative sum of their own, without the exemption. It reaches its limit after 12 hours without a served read, and the verdict ends after an hour without an
+unserved one. That verdict takes only health, because the load may be the cluster's. The sum does not rise while over a tenth of the nodes are overloaded, omits congested reporters,
+and is in the checkpoint from feature version 5.
+
+**Rejected by calculation.** With a limit of minutes, nearly each of the simulation's honest overloads, which last an hour on average, would end in a verdict. Not counting one account's reads as load
+would do that to the holders of a popular object, and an owner can open two accounts.
+
+**Tests.** `TestLoadExemptsUnservedReadsOnlyForHalfADay`, with a failover in each hour, and `TestLastingOverloadOfManyNodesCausesNoVerdict`. It was not run on separate processes.
+
+**Cost.** An honest node that alone leaves half of its reads unserved for 27 hours loses its health, so repair may replace its pieces.
+
+**What remains.** The node stays paid. An owner whose served reads are over 90% of all dilutes the sum, and background reads do not count. Both expected failures above stay, since they ask for minutes.

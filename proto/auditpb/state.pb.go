@@ -900,9 +900,12 @@ type NodeCheckpoint struct {
 	// Indexed by servicescore.Role.
 	Scores []*ScoreCheckpoint `protobuf:"bytes,2,rep,name=scores,proto3" json:"scores,omitempty"`
 	// Only in logs of feature version 3.
-	Verification  []*VerificationCheckpoint `protobuf:"bytes,3,rep,name=verification,proto3" json:"verification,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verification []*VerificationCheckpoint `protobuf:"bytes,3,rep,name=verification,proto3" json:"verification,omitempty"`
+	// From feature version 5. servicescore.overloadScore, in thousandths of its limit.
+	OverloadPermille uint32 `protobuf:"varint,4,opt,name=overload_permille,json=overloadPermille,proto3" json:"overload_permille,omitempty"`
+	IsOverloaded     bool   `protobuf:"varint,5,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeCheckpoint) Reset() {
@@ -954,6 +957,20 @@ func (x *NodeCheckpoint) GetVerification() []*VerificationCheckpoint {
 		return x.Verification
 	}
 	return nil
+}
+
+func (x *NodeCheckpoint) GetOverloadPermille() uint32 {
+	if x != nil {
+		return x.OverloadPermille
+	}
+	return 0
+}
+
+func (x *NodeCheckpoint) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 type VerificationCheckpoint struct {
@@ -1026,8 +1043,10 @@ type ScoreCheckpoint struct {
 	IsolatedFailureCount     uint32 `protobuf:"varint,12,opt,name=isolated_failure_count,json=isolatedFailureCount,proto3" json:"isolated_failure_count,omitempty"`
 	// From feature version 3.
 	IncludesCongestion bool `protobuf:"varint,13,opt,name=includes_congestion,json=includesCongestion,proto3" json:"includes_congestion,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From feature version 5.
+	FirstChallenges float64 `protobuf:"fixed64,14,opt,name=first_challenges,json=firstChallenges,proto3" json:"first_challenges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ScoreCheckpoint) Reset() {
@@ -1149,6 +1168,13 @@ func (x *ScoreCheckpoint) GetIncludesCongestion() bool {
 		return x.IncludesCongestion
 	}
 	return false
+}
+
+func (x *ScoreCheckpoint) GetFirstChallenges() float64 {
+	if x != nil {
+		return x.FirstChallenges
+	}
+	return 0
 }
 
 type WitnessCheckpoints struct {
@@ -2580,15 +2606,17 @@ const file_auditpb_state_proto_rawDesc = "" +
 	"checkpoint\"\x8f\x01\n" +
 	"\x11ServiceCheckpoint\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.audit.v1.NodeCheckpointR\x05nodes\x12B\n" +
-	"\treporters\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\treporters\"\xaf\x01\n" +
+	"\treporters\x18\x02 \x01(\v2$.nimbara.audit.v1.WitnessCheckpointsR\treporters\"\x81\x02\n" +
 	"\x0eNodeCheckpoint\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x129\n" +
 	"\x06scores\x18\x02 \x03(\v2!.nimbara.audit.v1.ScoreCheckpointR\x06scores\x12L\n" +
-	"\fverification\x18\x03 \x03(\v2(.nimbara.audit.v1.VerificationCheckpointR\fverification\"M\n" +
+	"\fverification\x18\x03 \x03(\v2(.nimbara.audit.v1.VerificationCheckpointR\fverification\x12+\n" +
+	"\x11overload_permille\x18\x04 \x01(\rR\x10overloadPermille\x12#\n" +
+	"\ris_overloaded\x18\x05 \x01(\bR\fisOverloaded\"M\n" +
 	"\x16VerificationCheckpoint\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\rR\x05score\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xd3\x04\n" +
+	"has_failed\x18\x02 \x01(\bR\thasFailed\"\xfe\x04\n" +
 	"\x0fScoreCheckpoint\x12\x1b\n" +
 	"\tall_reads\x18\x01 \x01(\x01R\ballReads\x12\x1d\n" +
 	"\n" +
@@ -2604,7 +2632,8 @@ const file_auditpb_state_proto_rawDesc = "" +
 	" \x01(\bR\rhasExemptRead\x120\n" +
 	"\x14routine_challenge_at\x18\v \x01(\x03R\x12routineChallengeAt\x124\n" +
 	"\x16isolated_failure_count\x18\f \x01(\rR\x14isolatedFailureCount\x12/\n" +
-	"\x13includes_congestion\x18\r \x01(\bR\x12includesCongestion\"S\n" +
+	"\x13includes_congestion\x18\r \x01(\bR\x12includesCongestion\x12)\n" +
+	"\x10first_challenges\x18\x0e \x01(\x01R\x0ffirstChallenges\"S\n" +
 	"\x12WitnessCheckpoints\x12=\n" +
 	"\aentries\x18\x01 \x03(\v2#.nimbara.audit.v1.WitnessCheckpointR\aentries\"\xf4\x02\n" +
 	"\x11WitnessCheckpoint\x12\x12\n" +

@@ -39,7 +39,7 @@ func (service *Service) updateService(
 	command := &auditpb.UpdateService{Serving: logAliases("node serves reads again", changes.Serving)}
 	if !settings.AuditPaused.Get(view.Settings) {
 		command.Unserving = logAliases("node leaves too many reads unserved", changes.Unserving)
-		command.PayProtected = logAliases("node fails reads together with most others, and stays paid", changes.PayProtected)
+		command.PayProtected = logAliases("node fails reads together with most others or under lasting load, and stays paid", changes.PayProtected)
 	}
 	if proto.Size(checkpoint) > 0 {
 		command.Checkpoint = checkpoint
@@ -56,6 +56,7 @@ func (service *Service) closeServiceInterval(
 ) (servicescore.Changes, *auditpb.ServiceCheckpoint) {
 	now := service.getTime(current)
 	policy := servicescore.NewPolicy(view.Settings)
+	policy.FeatureVersion = service.group.GetFeatureVersion()
 	usage := current.usage.Load()
 	current.mutex.Lock()
 	defer current.mutex.Unlock()

@@ -34,7 +34,7 @@ const (
 	// Unreachable holds while the node's last heartbeat named an address at which it does not
 	// answer. It only explains Offline, which follows.
 	Unreachable
-	// PayProtected holds, with Unserving, if most nodes failed together. The cause is then probably the
+	// PayProtected holds, with Unserving, if most nodes failed together or the node is overloaded. The cause may then be the
 	// cluster's, so the node stays paid, and recovers with its first served piece.
 	PayProtected
 	// OfflineBeyondRetention holds, with Offline, after repair.slot_retention.

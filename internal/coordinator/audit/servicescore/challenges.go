@@ -49,8 +49,16 @@ const (
 	orderUnserving
 	// orderRange is a node that is due only for a range challenge.
 	orderRange
+	// orderSpare is a node that is due only for a spare challenge.
+	orderSpare
 	challengeOrderCount
 )
+
+// candidate is a node whose challenge is due.
+type candidate struct {
+	node  *fleet.Node
+	order challengeOrder
+}
 
 // Challenge asks a reporter to read from a random piece of a node.
 type Challenge struct {
@@ -86,12 +94,14 @@ func (tracker *Tracker) PlanChallenges(
 	challenges = tracker.planRouteChecks(policy, tracked, members, now)
 	expectedBytes = float64(len(challenges)) * schedule.ChallengeBytes
 	candidates, reservedCount := tracker.listCandidates(policy, tracked, members, now)
-	for index, node := range candidates[:min(len(candidates), maxPieceChallenges)] {
+	for index, candidate := range candidates[:min(len(candidates), maxPieceChallenges)] {
+		node := candidate.node
+		isRange := candidate.order == orderRange
+		isSpare := candidate.order == orderSpare
 		// Otherwise a reporter that always reports just after another could find no credit at any report.
 		isReserved := index < reservedCount
-		isRange := !tracker.getNode(node).isChallengeDue(reporter.Role, now)
 		credit := tracker.challengeCredit
-		if isRange {
+		if isRange || isSpare {
 			credit -= policy.getCreditLimit() / 2 // The next reporter may have more urgent challenges.
 		}
 		if policy.ChallengeBytesPerSecond > 0 && expectedBytes >= credit && !isReserved {
@@ -99,6 +109,9 @@ func (tracker *Tracker) PlanChallenges(
 		}
 		challenges = append(challenges, tracker.startChallenge(policy, reporter.Role, node, isRange, now))
 		expectedBytes += tracker.getNode(node).scores[reporter.Role].chargedBytes
+		if isSpare {
+			tracked.spareAlias = node.Alias
+		}
 	}
 	tracker.challengeCredit -= expectedBytes
 	if tracker.crossChecks.areDelegated && tracked.isIsolated() {
@@ -121,6 +134,9 @@ func (tracker *Tracker) startChallenge(
 	score.chargedBytes = tracker.meanPieceBytes
 	if challenge.IsExtended || isRange {
 		score.chargedBytes = min(score.chargedBytes, rangeBytes)
+	} else {
+		tracker.postponeSpareChallenge(policy, node, now)
+		tracker.recordSubnetChallenge(node, role)
 	}
 	if challenge.IsExtended {
 		timeout = policy.GetExtendedTimeout()
@@ -148,8 +164,9 @@ func (tracker *Tracker) accrueCredit(policy *Policy, now clustertime.Time) {
 // otherwise in random order. The first reservedCount have orderOutage.
 func (tracker *Tracker) listCandidates(
 	policy *Policy, reporter *reporterState, members Fleet, now clustertime.Time,
-) (due []*fleet.Node, reservedCount int) {
+) (due []candidate, reservedCount int) {
 	var candidates [challengeOrderCount][]*fleet.Node
+	acceptsSpare := tracker.acceptsSpareChallenge(reporter, now)
 	for node := range members.Nodes.AllNodes() {
 		if !isComparable(node.Facts&^fleet.Unserving) || members.GetPieceCount(node.Alias) == 0 {
 			continue
@@ -164,6 +181,9 @@ func (tracker *Tracker) listCandidates(
 		if score.rangeChallengeAt == 0 {
 			score.rangeChallengeAt = now.Add(time.Duration(tracker.random.IntN(rangeIntervalCount)) * policy.Interval)
 		}
+		if state.spareChallengeAt == 0 {
+			state.spareChallengeAt = now.Add(time.Duration(tracker.random.IntN(rangeIntervalCount)) * policy.Interval)
+		}
 		var order challengeOrder
 		switch {
 		case state.awaitsChallengeResult(reporter.Role, now), now < state.lineIdleUntil:
@@ -172,6 +192,10 @@ func (tracker *Tracker) listCandidates(
 			order = score.getChallengeOrder(state.hasCommonCause(node))
 		case now >= score.rangeChallengeAt && !score.needsFollowUp():
 			order = orderRange
+		case tracker.contendedSubnets[node.Subnet] && state.isSpareChallengeDue(reporter.Role, now):
+			order = orderRoutine // As a spare challenge it would wait for as long as another node of the subnet fails.
+		case acceptsSpare && state.isSpareChallengeDue(reporter.Role, now):
+			order = orderSpare
 		default:
 			continue
 		}
@@ -180,9 +204,11 @@ func (tracker *Tracker) listCandidates(
 			candidates[order] = append(candidates[order], node)
 		}
 	}
-	for _, nodes := range candidates {
+	tracker.removeContenders(policy, reporter.Role, candidates[:orderRange], now)
+	for _, nodes := range candidates[:orderSpare] {
 		tracker.shuffleNodes(nodes)
 	}
+	candidates[orderSpare] = tracker.selectSpareCandidate(policy, reporter.Role, candidates[orderSpare], now)
 	outageCount := maxOutageChallenges
 	if policy.ChallengeBytesPerSecond > 0 {
 		reportBytes := policy.getCreditLimit() / float64(len(tracker.reporters))
@@ -192,7 +218,12 @@ func (tracker *Tracker) listCandidates(
 		candidates[orderOutage] = failed[:outageCount]
 		candidates[orderUnserving] = append(candidates[orderUnserving], failed[outageCount:]...)
 	}
-	return slices.Concat(candidates[:]...), len(candidates[orderOutage])
+	for order, nodes := range candidates {
+		for _, node := range nodes {
+			due = append(due, candidate{node, challengeOrder(order)})
+		}
+	}
+	return due, len(candidates[orderOutage])
 }
 
 // awaitsChallengeResult keeps two challenges from competing for the node's link.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -27,8 +28,9 @@ func (tracker *Tracker) DiffCheckpoint(policy *Policy, stored *auditpb.ServiceCh
 			continue
 		}
 		node := &auditpb.NodeCheckpoint{Alias: uint32(alias)}
+		node.OverloadPermille, node.IsOverloaded = state.overload.encode(policy)
 		for role := range state.scores {
-			node.Scores = append(node.Scores, encodeScore(&state.scores[role]))
+			node.Scores = append(node.Scores, encodeScore(policy, &state.scores[role]))
 		}
 		changed.Nodes = append(changed.Nodes, node)
 	}
@@ -45,8 +47,12 @@ func (tracker *Tracker) DiffCheckpoint(policy *Policy, stored *auditpb.ServiceCh
 // isStored tolerates a stored routine challenge that is early by half of Policy.ChallengeInterval,
 // since every large read postpones it.
 func (state *nodeState) isStored(policy *Policy, stored *auditpb.NodeCheckpoint) bool {
+	if permille, isOverloaded := state.overload.encode(policy); permille != stored.GetOverloadPermille() ||
+		isOverloaded != stored.GetIsOverloaded() {
+		return false
+	}
 	for role, storedScore := range decodeScores(stored) {
-		score := decodeScore(encodeScore(&state.scores[role]))
+		score := decodeScore(encodeScore(policy, &state.scores[role]))
 		postponement := score.routineChallengeAt.Sub(storedScore.routineChallengeAt)
 		if storedScore.routineChallengeAt != 0 && postponement >= 0 && postponement < policy.ChallengeInterval/2 {
 			score.routineChallengeAt = storedScore.routineChallengeAt
@@ -71,7 +77,10 @@ func (tracker *Tracker) LoadCheckpoint(stored *auditpb.ServiceCheckpoint, nodes 
 			continue
 		}
 		loaded := nodeState{isKnown: true, scores: decodeScores(storedNode)}
-		isUnserving := loaded.hasScore(func(score *roleScore) bool { return score.isUnserving })
+		loaded.overload = overloadScore{
+			value: float64(storedNode.GetOverloadPermille()) * overloadLimit / 1000, isOverloaded: storedNode.GetIsOverloaded(),
+		}
+		isUnserving := loaded.overload.isOverloaded || loaded.hasScore(func(score *roleScore) bool { return score.isUnserving })
 		// A verdict precedes its checkpoint if over maxCheckpointNodes scores have changed.
 		if node.Facts.HasAny(fleet.Unserving) != isUnserving {
 			continue
@@ -98,7 +107,14 @@ func (reporter *reporterState) inheritFailure(alias ids.NodeAlias, score *roleSc
 	}
 }
 
-func encodeScore(score *roleScore) *auditpb.ScoreCheckpoint {
+func (score *overloadScore) encode(policy *Policy) (permille uint32, isOverloaded bool) {
+	if policy.FeatureVersion < feature.Version5 {
+		return 0, false
+	}
+	return uint32(math.Round(1000 * score.value / overloadLimit)), score.isOverloaded
+}
+
+func encodeScore(policy *Policy, score *roleScore) *auditpb.ScoreCheckpoint {
 	encoded := &auditpb.ScoreCheckpoint{
 		AllReads:                 score.allReads.value,
 		RealReads:                score.realReads.value,
@@ -113,6 +129,9 @@ func encodeScore(score *roleScore) *auditpb.ScoreCheckpoint {
 		HasExemptRead:            score.hasExemptRead,
 		RoutineChallengeAt:       int64(score.routineChallengeAt),
 	}
+	if policy.FeatureVersion >= feature.Version5 {
+		encoded.FirstChallenges = score.firstChallenges.value
+	}
 	// The streak of any other node has no effect, and would change in every interval.
 	if score.isUnserving || score.getValue() > 0 {
 		encoded.ServedStreak = uint32(min(score.servedStreak, recoveryCount))
@@ -124,6 +143,7 @@ func decodeScore(stored *auditpb.ScoreCheckpoint) roleScore {
 	return roleScore{
 		allReads:                 cusum{value: stored.GetAllReads()},
 		realReads:                cusum{value: stored.GetRealReads()},
+		firstChallenges:          cusum{value: stored.GetFirstChallenges()},
 		isUnserving:              stored.GetIsUnserving(),
 		expectsNoBytes:           stored.GetIsUnserving(),
 		penaltyIntervalCount:     int(stored.GetPenaltyIntervalCount()),

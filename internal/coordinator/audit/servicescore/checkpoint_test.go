@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/auditpb"
@@ -16,7 +17,7 @@ func TestCheckpointKeepsScoresAndRecurrencePenalties(t *testing.T) {
 	policy := NewPolicy(settings.Values{})
 	nodes := (&fleet.Table{}).WithChanges(1, []fleet.Node{{Alias: 1, Facts: fleet.Unserving}})
 	expected := roleScore{
-		allReads: cusum{value: 11.5}, realReads: cusum{value: 3.25},
+		allReads: cusum{value: 11.5}, realReads: cusum{value: 3.25}, firstChallenges: cusum{value: 4.5},
 		isUnserving: true, expectsNoBytes: true, penaltyIntervalCount: 600, recurrenceCount: 6,
 		servedStreak: 4, refusedStreak: 2, isolatedFailureCount: 5, hasExemptRead: true,
 		lastFailingReporter: "first", hasSecondFailingReporter: true, routineChallengeAt: 7,
@@ -32,6 +33,22 @@ func TestCheckpointKeepsScoresAndRecurrencePenalties(t *testing.T) {
 		t.Errorf("score is %+v, expected %+v", actual, expected)
 	}
 	if changed := newLeader.DiffCheckpoint(policy, stored); proto.Size(changed) > 0 {
+		t.Errorf("DiffCheckpoint returned %v, expected no change", changed)
+	}
+}
+
+func TestCheckpointOfVersion4HasNoLaterField(t *testing.T) {
+	policy := NewPolicy(settings.Values{})
+	policy.FeatureVersion = feature.Version4
+	tracker := NewTracker(rand.New(rand.NewPCG(1, 2)), 0)
+	state := tracker.getNode(&fleet.Node{Alias: 1})
+	state.overload = overloadScore{value: overloadLimit, isOverloaded: true}
+	state.scores[RoleWorker] = roleScore{allReads: cusum{value: 1}, firstChallenges: cusum{value: 1}}
+	stored := tracker.DiffCheckpoint(policy, nil)
+	if err := feature.CheckCommand(stored, feature.Version4); err != nil {
+		t.Error(err)
+	}
+	if changed := tracker.DiffCheckpoint(policy, stored); proto.Size(changed) > 0 {
 		t.Errorf("DiffCheckpoint returned %v, expected no change", changed)
 	}
 }

@@ -13,6 +13,8 @@ func (tracker *Tracker) limitDeadlines(policy *Policy, now clustertime.Time) {
 	maxChallengeDuration := policy.GetExtendedTimeout() + policy.Interval +
 		policy.GetTransferTime(ids.MaxSegmentSize/ids.RequiredPieces)
 	for index := range tracker.nodes {
+		state := &tracker.nodes[index]
+		state.spareChallengeAt = tracker.redrawIfLate(state.spareChallengeAt, rangeIntervalCount*policy.Interval, now)
 		for role := range tracker.nodes[index].scores {
 			score := &tracker.nodes[index].scores[role]
 			score.routineChallengeAt = tracker.redrawIfLate(score.routineChallengeAt, policy.ChallengeInterval, now)

@@ -8,6 +8,7 @@ package servicescore
 import (
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -18,6 +19,9 @@ const ChallengeBudgetShare = 0.3
 // Policy holds the settings that the service score depends on. The settings package
 // documents each.
 type Policy struct {
+	// FeatureVersion selects the fields of a checkpoint. NewPolicy sets feature.Latest.
+	FeatureVersion uint32
+
 	Interval              time.Duration
 	ChallengeInterval     time.Duration
 	ResponseTimeout       time.Duration
@@ -29,6 +33,7 @@ type Policy struct {
 // NewPolicy reads the policy from values. The zero Values gives the production defaults.
 func NewPolicy(values settings.Values) *Policy {
 	return &Policy{
+		FeatureVersion:          feature.Latest,
 		Interval:                settings.ServiceInterval.Get(values),
 		ChallengeInterval:       settings.ServiceChallengeInterval.Get(values),
 		ResponseTimeout:         settings.ServiceResponseTimeout.Get(values),

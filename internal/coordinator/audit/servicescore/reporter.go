@@ -75,6 +75,8 @@ type reporterState struct {
 	faultyIntervalCount int
 	nextRouteCheckAt    clustertime.Time
 	congestedUntil      clustertime.Time
+	// spareAlias is the node of the last spare challenge, or 0.
+	spareAlias ids.NodeAlias
 }
 
 func (policy *Policy) isRecent(eventTime, now clustertime.Time) bool {

@@ -122,7 +122,7 @@ type roleScore struct {
 	// challenges cannot cancel its unserved reads by serving them.
 	allReads, realReads cusum
 	// firstChallenges has the slow and the served piece challenges that repeat no slow one. Nothing is withdrawn
-	// from it, and audits do not lower it. It is not part of a checkpoint.
+	// from it, and audits do not lower it.
 	firstChallenges cusum
 	// isUnserving holds from ScoreLimit until servedStreak reaches recoveryCount, and at
 	// least for penaltyIntervalCount more intervals.
@@ -202,7 +202,8 @@ func (score *roleScore) needsFollowUp() bool {
 // intervalConditions describes one node and one role at the end of an interval.
 type intervalConditions struct {
 	// reporterCount is the number of the role's reporters whose reports are valid for the node.
-	reporterCount      int
+	reporterCount int
+	// isChallengeRunning is also set while the next challenge waits for those of the node's subnet.
 	isChallengeRunning bool
 	// acceptsChallenges is not set while the node is offline or suspended, or audits are paused.
 	acceptsChallenges bool

@@ -41,6 +41,9 @@ type nodeState struct {
 	urgentLoadedUntil clustertime.Time
 	// No piece challenge starts before lineIdleUntil.
 	lineIdleUntil clustertime.Time
+	// spareChallengeAt is 0 until the node is first seen with a piece. Both roles share it.
+	spareChallengeAt clustertime.Time
+	overload         overloadScore
 	// offlineAt is the end of the last interval at which the node was offline.
 	offlineAt clustertime.Time
 	// gatewayServedAt is the time of the last bytes that a gateway received.
@@ -67,12 +70,18 @@ type Tracker struct {
 	// urgentLoadedUntil is the latest of any node.
 	urgentLoadedUntil clustertime.Time
 	// contenderCount is the number of nodes with isContender at the end of the last interval.
-	contenderCount int
+	contenderCount   int
+	subnetChallenges map[fleet.SubnetID]subnetChallenge
+	// contendedSubnets is as of the end of the last interval.
+	contendedSubnets map[fleet.SubnetID]bool
 }
 
 // NewTracker returns a tracker that knows no reporter.
 func NewTracker(random *rand.Rand, now clustertime.Time) *Tracker {
-	return &Tracker{random: random, creditedAt: now, meanPieceBytes: ids.MaxSegmentSize / ids.RequiredPieces}
+	return &Tracker{
+		random: random, creditedAt: now, meanPieceBytes: ids.MaxSegmentSize / ids.RequiredPieces,
+		subnetChallenges: map[fleet.SubnetID]subnetChallenge{}, contendedSubnets: map[fleet.SubnetID]bool{},
+	}
 }
 
 // getNode returns a pointer that is valid until the next call.
@@ -217,6 +226,7 @@ func (tracker *Tracker) RecordReads(
 		tracker.recordLargeRead(policy, score, now)
 		score.routineChallengeAt = tracker.drawChallengeTime(policy.ChallengeInterval, now)
 		score.earliestChallengeAt = max(score.earliestChallengeAt, now.Add(policy.Interval))
+		tracker.postponeSpareChallenge(policy, node, now)
 	}
 }
 
@@ -246,6 +256,10 @@ func (tracker *Tracker) addReads(
 	countedReads := reads
 	if isExemptible {
 		countedReads = state.removeExemptReads(reporter.Role, reads, now)
+	}
+	isValid := tracked != nil && tracked.areReportsValid(policy, node.Region, now)
+	if source == sourceRealRead && isValid && now >= tracked.congestedUntil && state.isExempt(reporter.Role, now) {
+		state.overload.addReads(reads)
 	}
 	isOutweighed := !reads.isFailing() && reads.hasLargerUnservedReads()
 	if isOutweighed || reads.isFailing() && reads.UnservedCount > countedReads.UnservedCount {

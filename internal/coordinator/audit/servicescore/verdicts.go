@@ -30,6 +30,8 @@ func (tracker *Tracker) CloseInterval(policy *Policy, members Fleet, now cluster
 			}
 		}
 	}
+	tracker.updateContendedSubnets(policy, members.Nodes, now)
+	tracker.closeOverloadInterval(members)
 	tracker.compareReporters(policy, members.Nodes, nodeCounts, now)
 	isMassFailure := members.IsBreakerOpen || tracker.isMajorityFailing(members) ||
 		slices.ContainsFunc(tracker.reporters, func(reporter *reporterState) bool { return reporter.isConfirmed })
@@ -99,6 +101,8 @@ func (state *nodeState) decideFacts(node *fleet.Node, members Fleet, isMassFailu
 	hasLostPieces := members.HasLostPieces[node.Alias]
 	isUnserving := state.hasScore(func(score *roleScore) bool { return score.isUnserving })
 	switch {
+	case !isUnserving && !hasLostPieces && state.overload.isOverloaded:
+		return verdictFacts
 	case !isUnserving && !hasLostPieces:
 		return 0
 	case state.failsAlone():
@@ -143,7 +147,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMas
 		cause := score.failureCause
 		isFailing := score.closeInterval(intervalConditions{
 			reporterCount:      routedCounts[role],
-			isChallengeRunning: now < score.challengedUntil,
+			isChallengeRunning: now < score.challengedUntil || tracker.contendedSubnets[node.Subnet] && score.needsFollowUp(),
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})
 		if isMassFailure || !score.isUnserving {

@@ -40,10 +40,9 @@ func TestMajorityThatStallsOneRoleKeepsHealthAndPay(t *testing.T) {
 
 // detectUnreadStall returns nil if a node that nobody reads loses its health within stallDetectionLimit
 // of stalling the reads of over maxServedBytes.
-func detectUnreadStall(nodeCount int, maxServedBytes uint64) error {
+func detectUnreadStall(nodes *serviceFleet, maxServedBytes uint64) error {
 	const stalledAlias = 1
 	const routineDetectionLimit = 12 * time.Hour
-	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
 	nodes.runFor(time.Minute, 0)
 	// Served reads just before the fault postpone the challenges.
 	for _, reporter := range nodes.reporters {
@@ -68,14 +67,23 @@ func detectUnreadStall(nodeCount int, maxServedBytes uint64) error {
 func TestUnreadNodeThatStallsLargeReadsLosesHealthInMinutes(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{serviceTestNodeCount, 4000} {
-		testcheck.RequireNoError(t, detectUnreadStall(nodeCount, shareBytes))
+		nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
+		testcheck.RequireNoError(t, detectUnreadStall(nodes, shareBytes))
 	}
 }
 
 func TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
 	t.Parallel()
+	testcheck.RequireNoError(t, detectUnreadStall(newTestServiceFleet(), rangeBytes))
+}
+
+// The range challenges alone use up the budget, as those of 5,000 nodes do by default.
+func TestOneOfManyUnreadNodesThatStallsOnlyWholePiecesLosesHealthInMinutes(t *testing.T) {
+	t.Parallel()
 	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "known-4", ExpectedError: errStalledNodeHealthy}, func() error {
-		return detectUnreadStall(serviceTestNodeCount, rangeBytes)
+		nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, 500)
+		nodes.policy.ChallengeBytesPerSecond /= 10
+		return detectUnreadStall(nodes, rangeBytes)
 	})
 }
 

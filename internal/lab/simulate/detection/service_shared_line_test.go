@@ -68,17 +68,21 @@ func (line *sharedLine) runStep(model *serviceFleet) {
 // hasVerdictOnSharedLine starts with an outage of the line, which gives all its nodes a score.
 func hasVerdictOnSharedLine(seed uint64, lastAlias ids.NodeAlias, bytesPerSecond float64, duration time.Duration) bool {
 	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 4*serviceRegionCount)
-	nodes.runFor(time.Minute, 0)
-	endOutage := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
+	return nodes.hasVerdictOnSharedLine(lastAlias, bytesPerSecond, duration)
+}
+
+func (model *serviceFleet) hasVerdictOnSharedLine(lastAlias ids.NodeAlias, bytesPerSecond float64, duration time.Duration) bool {
+	model.runFor(time.Minute, 0)
+	endOutage := model.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
 		return alias <= lastAlias
 	})
-	nodes.runFor(25*time.Second, 5)
+	model.runFor(25*time.Second, 5)
 	endOutage()
 	line := sharedLine{lastAlias, bytesPerSecond, map[lineTransferKey]*lineTransfer{}}
-	for range duration / nodes.getStep() {
-		line.runStep(nodes)
+	for range duration / model.getStep() {
+		line.runStep(model)
 	}
-	return nodes.unservingCount > 0
+	return model.unservingCount > 0
 }
 
 // measureStallDetection returns the time to the verdict on an unread node, or limit. The node sends only the
@@ -249,4 +253,45 @@ func TestUrgentRepairMakesOnlyANodeUnservingThatStallsExtendedChallenges(t *test
 		}
 		nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias == subject && !servesRanges })
 	}
+}
+
+// newFleetWithSharedSubnet puts the nodes up to lastAlias into one subnet.
+func newFleetWithSharedSubnet(seed uint64, lastAlias ids.NodeAlias) *serviceFleet {
+	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 8*serviceRegionCount)
+	var changed []fleet.Node
+	for node := range nodes.members.Nodes.AllNodes() {
+		changed = append(changed, *node)
+		changed[len(changed)-1].Subnet = fleet.SubnetID(max(node.Alias, lastAlias))
+	}
+	nodes.members.Nodes = nodes.members.Nodes.WithChanges(1, changed)
+	return nodes
+}
+
+func TestChallengesOfTenNodesOfOneSubnetOnALineForOneDoNotMakeThemUnserving(t *testing.T) {
+	t.Parallel()
+	for trial := range uint64(40) {
+		if newFleetWithSharedSubnet(trial, 10).hasVerdictOnSharedLine(10, 110_000, 4*time.Hour) {
+			t.Errorf("trial %d: %v", trial, errUnserving)
+		}
+	}
+}
+
+// The stalling nodes are unserving first, and their challenges then have the highest priority.
+func TestNodesThatStallDoNotWithholdTheChallengesOfTheirSubnet(t *testing.T) {
+	t.Parallel()
+	const lastStalling, lastCheater = 3, 6
+	nodes := newFleetWithSharedSubnet(1, lastCheater)
+	deliverHonestly := nodes.deliver
+	nodes.deliver = func(alias ids.NodeAlias, reporter servicescore.Reporter, byteCount uint64) delivery {
+		switch {
+		case alias > lastCheater || byteCount == shareBytes:
+			return deliverHonestly(alias, reporter, byteCount)
+		case alias > lastStalling:
+			return delivery{bytesPerSecond: trickleBytesPerSecond}
+		default:
+			return delivery{}
+		}
+	}
+	nodes.runFor(90*time.Minute, 0)
+	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= lastCheater })
 }
