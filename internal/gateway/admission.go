@@ -76,7 +76,10 @@ func (request *request) admitAccount() (err error) {
 	request.addCleanup(connection.Release)
 	gate, permitCount := request.selectGate()
 	described := overload.Request{PermitCount: permitCount, IsRefusable: true, Rank: 1}
-	if request.releasePermit, err = gate.AdmitRequest(admissionContext, described); err != nil {
+	if request.releasePermit, err = gate.AdmitRequest(admissionContext, described); err == nil {
+		err = request.shareProcessors(fairshare.WithAccount(request.ctx, accountID))
+	}
+	if err != nil {
 		overloadCounter.Inc()
 		return errSlowDown
 	}

@@ -53,8 +53,10 @@ type wireBody struct {
 	readCount    int64
 	timer        stallTimer
 	trace        *requesttrace.Trace
-	isDraining   bool
-	err          error
+	// onQuantum, if set, is called after each bodyQuantum of bytes.
+	onQuantum  func()
+	isDraining bool
+	err        error
 }
 
 func newWireBody(exchange *fasthttp.RequestCtx, stallTimeout time.Duration) *wireBody {
@@ -91,7 +93,11 @@ func (body *wireBody) Read(destination []byte) (int, error) {
 	span := body.trace.BeginSpan(requesttrace.ReceiveBody)
 	readCount, err := body.stream.Read(destination)
 	span.End()
+	previousQuantum := body.readCount / bodyQuantum
 	body.readCount += int64(readCount)
+	if body.onQuantum != nil && body.readCount/bodyQuantum > previousQuantum {
+		body.onQuantum()
+	}
 	switch {
 	case err == nil || (errors.Is(err, io.EOF) && body.readCount >= body.declaredSize):
 		body.err = err

@@ -37,6 +37,8 @@ type requestFilter struct {
 	stallTimeout   time.Duration
 	documentMemory *fairshare.Semaphore
 	responseMemory responseMemory
+	// processorShares has the units of unitsPerProcessor.
+	processorShares *fairshare.Semaphore
 	// busyConnections counts the connections that have an authenticated request in progress.
 	busyConnections *fairshare.Semaphore
 	idleConnections *idleConnections
@@ -56,7 +58,7 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 	coordinators *router.Router, settings Config,
 ) *requestFilter {
 	runtimeLimit := settings.Client.GetRuntimeMemoryLimit()
-	return &requestFilter{
+	filter := &requestFilter{
 		ctx:               ctx,
 		cluster:           cluster,
 		credentials:       credentials,
@@ -70,13 +72,17 @@ func newRequestFilter(ctx context.Context, cluster *client.Client, credentials *
 		busyConnections:   fairshare.NewSemaphore(int64(settings.MaxConnections)),
 		idleConnections:   newIdleConnections(),
 		keyCalls:          newKeyCallReservations(settings.MaxConnections),
-		gate:              newGate(settings.MaxActiveRequests),
+		processorShares:   newProcessorShares(),
 		configurationGate: newMemoryGate(runtimeLimit, memoryPerConfiguration),
 		deletionGate:      newMemoryGate(runtimeLimit, memoryPerShardDeletion),
 		logger:            settings.Logger,
 		accessLog:         settings.AccessLog,
 		logLimit:          rate.NewLimiter(5, 50),
 	}
+	filter.gate = overload.NewGate(overload.Limits{
+		PermitCount: settings.MaxActiveRequests, Timeout: admissionTimeout, IsBusy: filter.waitsForProcessors,
+	})
+	return filter
 }
 
 // wrapHandler creates the request before next, the router, runs. It closes a connection
@@ -178,6 +184,7 @@ func (filter *requestFilter) logFailure(message string, err error, attributes ..
 func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) {
 	defer filter.recoverPanic(&err)
 	defer func() {
+		request.finishDecoding()
 		if request.releasePermit != nil {
 			request.releasePermit()
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
 
@@ -36,6 +37,8 @@ type request struct {
 	form *uploadForm
 	// releasePermit is set by admitAccount.
 	releasePermit func()
+	// decodingGrant is set from admitAccount to finishDecoding, for a large document.
+	decodingGrant *fairshare.Grant
 	// copySource is set by hideCopySource.
 	copySource string
 	// retentionDate is set by hideRetentionDate.
@@ -65,8 +68,10 @@ func (request *request) getOwner() s3response.Owner {
 	}
 }
 
-// getClient returns a client with the access key that signed the request.
+// getClient returns a client with the access key that signed the request. Its calls may wait for an outage,
+// so it ends the request's use of a processor.
 func (request *request) getClient() *client.Client {
+	request.finishDecoding()
 	credentials := client.Credentials{AccessKey: request.account.Access, SecretKey: request.account.Secret}
 	return request.filter.cluster.WithCredentials(credentials)
 }

@@ -54,10 +54,10 @@ func newRoutedSealFunc(coordinators *router.Router) SealFunc {
 // holds the whole state, and each step is conditional on it, so requests, the resume
 // loop and a deposed leader may drive one deletion concurrently.
 type bucketDeleter struct {
-	replica    *replica
-	setSeal    SealFunc
-	shardCount int
-	logger     *slog.Logger
+	replica *replica
+	setSeal SealFunc
+	rounds  shardRounds
+	logger  *slog.Logger
 }
 
 // deleteBucket returns nil once id is deleted. Once an attempt that began during the call has been
@@ -97,8 +97,15 @@ func (deleter *bucketDeleter) isAttemptExpired(bucket *controlpb.Bucket) bool {
 // advanceDeletion performs the shard calls of the bucket's phase and then records the
 // next phase. After a crash in between, the next leader repeats the calls.
 func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *controlpb.Bucket) error {
+	release, err := deleter.rounds.admitRound(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if deleter.hasAdvanced(bucket) {
+		return nil
+	}
 	var step controlpb.DeletionStep
-	var err error
 	switch bucket.Phase {
 	case controlpb.BucketPhase_BUCKET_PHASE_ACTIVE:
 		return nil // Only a request begins a deletion.
@@ -127,14 +134,19 @@ func (deleter *bucketDeleter) advanceDeletion(ctx context.Context, bucket *contr
 	if err == nil {
 		return deleter.proposeStep(ctx, bucket, &controlpb.AdvanceBucketDeletion{Step: step})
 	}
-	latest := deleter.replica.state.GetBucket(ids.BucketID(bucket.Id))
-	if latest.GetPhase() != bucket.Phase || latest.GetDeletionAttempt() != bucket.DeletionAttempt {
+	if deleter.hasAdvanced(bucket) {
 		return nil // Another driver has made this step, so the shards may refuse its calls.
 	}
 	if errors.Is(err, objecterror.ErrStaleSealAttempt) {
 		err = fmt.Errorf("%w: %s", rpcerror.ErrUnavailable, err.Error()) // This replica lacks a new leader's step.
 	}
 	return fmt.Errorf("delete bucket %q: %w", bucket.Name, err)
+}
+
+// hasAdvanced reports whether another driver has ended the phase of bucket.
+func (deleter *bucketDeleter) hasAdvanced(bucket *controlpb.Bucket) bool {
+	latest := deleter.replica.state.GetBucket(ids.BucketID(bucket.Id))
+	return latest.GetPhase() != bucket.Phase || latest.GetDeletionAttempt() != bucket.DeletionAttempt
 }
 
 // proposeStep makes advance conditional on the attempt of bucket, and replicates it.
@@ -163,7 +175,7 @@ func (deleter *bucketDeleter) setSeals(
 	if action == shardpb.SetSeal_ACTION_SEAL {
 		calls, ctx = errgroup.WithContext(ctx)
 	}
-	for shard := range ids.ShardID(deleter.shardCount) {
+	for shard := range ids.ShardID(deleter.rounds.shardCount) {
 		calls.Go(func() error { return deleter.setSeal(ctx, shard, seal) })
 	}
 	return calls.Wait()

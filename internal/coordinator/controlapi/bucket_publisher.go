@@ -32,13 +32,13 @@ func newRoutedConfigureFunc(coordinators *router.Router) ConfigureFunc {
 type bucketPublisher struct {
 	replica        *replica
 	configureShard ConfigureFunc
-	shardCount     int
+	rounds         shardRounds
 	logger         *slog.Logger
 }
 
-func newBucketPublisher(local *replica, config Config) *bucketPublisher {
+func newBucketPublisher(local *replica, config Config, rounds shardRounds) *bucketPublisher {
 	publisher := &bucketPublisher{
-		replica: local, configureShard: config.ConfigureShard, shardCount: config.Groups.GetShardCount(),
+		replica: local, configureShard: config.ConfigureShard, rounds: rounds,
 		logger: config.Logger,
 	}
 	if publisher.configureShard == nil {
@@ -54,14 +54,37 @@ func (publisher *bucketPublisher) publishConfiguration(ctx context.Context, id i
 		if !bucket.GetIsConfigurationPending() {
 			return nil
 		}
-		if err := publisher.configureShards(ctx, bucket); err != nil {
+		if err := publisher.publishLatestRevision(ctx, bucket); err != nil {
 			return err // The configuration takes effect later.
 		}
-		confirmation := &controlpb.ConfirmBucketConfiguration{BucketId: bucket.Id, Revision: bucket.Configuration.Revision}
-		if err := publisher.proposeConfirmation(ctx, confirmation); err != nil {
-			return err
-		}
 	}
+}
+
+func (publisher *bucketPublisher) publishLatestRevision(ctx context.Context, bucket *controlpb.Bucket) error {
+	release, err := publisher.rounds.admitRound(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	defer release()
+	bucket = publisher.replica.state.GetBucket(ids.BucketID(bucket.Id))
+	if !bucket.GetIsConfigurationPending() {
+		return nil
+	}
+	if err := publisher.configureShards(ctx, bucket); err != nil {
+		return err
+	}
+	confirmation := &controlpb.ConfirmBucketConfiguration{BucketId: bucket.Id, Revision: bucket.Configuration.Revision}
+	return publisher.proposeConfirmation(ctx, confirmation)
+}
+
+// probeShards returns nil if every shard accepts the present configuration of bucket.
+func (publisher *bucketPublisher) probeShards(ctx context.Context, bucket *controlpb.Bucket) error {
+	release, err := publisher.rounds.admitRound(ctx, bucket)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return publisher.configureShards(ctx, bucket)
 }
 
 func (publisher *bucketPublisher) proposeConfirmation(ctx context.Context, confirmation *controlpb.ConfirmBucketConfiguration) error {
@@ -77,7 +100,7 @@ func (publisher *bucketPublisher) configureShards(ctx context.Context, bucket *c
 	defer cancel()
 	command := &shardpb.ConfigureBucket{BucketId: bucket.Id, Configuration: bucket.Configuration}
 	var calls errgroup.Group
-	for shard := range ids.ShardID(publisher.shardCount) {
+	for shard := range ids.ShardID(publisher.rounds.shardCount) {
 		calls.Go(func() error { return publisher.configureShard(ctx, shard, command) })
 	}
 	if err := calls.Wait(); err != nil {

@@ -2,8 +2,11 @@ package controlapi_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -177,5 +180,44 @@ func TestReportedDefaultRetentionHoldsIfAShardFailsDuringItsChange(t *testing.T)
 	}
 	if pending := f.Leader.State.ListBucketsWithPendingConfiguration(); len(pending) != 1 {
 		t.Errorf("%d configurations await their publication, expected 1", len(pending))
+	}
+}
+
+// The delay only lets the rounds overlap. Each second of a stall of the test admits 12 more.
+func TestBurstOfBucketChangesStartsFewRounds(t *testing.T) {
+	const bucketCount = 200
+	var roundCount atomic.Int64
+	var hasManyRounds atomic.Bool
+	configureShard := func(_ context.Context, shard ids.ShardID, _ *shardpb.ConfigureBucket) error {
+		if shard == 0 {
+			defer roundCount.Add(-1)
+			if roundCount.Add(1) > bucketCount/2 {
+				hasManyRounds.Store(true)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	}
+	f := newFixture(t, controltest.Options{ConfigureShard: configureShard})
+	key := f.createCustomer("acme")
+	var requests []*controlpb.ConfigureBucketRequest
+	enabling := &metadatapb.BucketChange_Versioning{Versioning: metadatapb.Versioning_VERSIONING_ENABLED}
+	for index := range bucketCount {
+		requests = append(requests, &controlpb.ConfigureBucketRequest{
+			BucketId:  f.createBucket(key, fmt.Sprint("bucket-", index), nil),
+			RequestId: []byte{0: 1, 15: byte(index)}, Change: &metadatapb.BucketChange{Part: enabling},
+		})
+	}
+	var changes sync.WaitGroup
+	for _, request := range requests {
+		changes.Go(func() {
+			if _, err := f.buckets.ConfigureBucket(f.newContext(key), request); err != nil {
+				t.Errorf("ConfigureBucket of bucket %d returned %v, expected nil", request.BucketId, err)
+			}
+		})
+	}
+	changes.Wait()
+	if hasManyRounds.Load() {
+		t.Errorf("over %d rounds ran at once, expected about 12", bucketCount/2)
 	}
 }

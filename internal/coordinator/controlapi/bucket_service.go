@@ -236,7 +236,7 @@ func (service *bucketService) ConfigureBucket(
 	// A retention cannot be undone, so a request that an outage is known to fail starts no default.
 	hasDefault := request.Change.GetObjectLock().GetDefaultMode() != metadatapb.RetentionMode_RETENTION_MODE_NONE
 	if hasDefault && service.replica.state.GetRequestResult(requestID) == nil {
-		if err := service.publisher.configureShards(ctx, bucket); err != nil {
+		if err := service.publisher.probeShards(ctx, bucket); err != nil {
 			return nil, err
 		}
 	}

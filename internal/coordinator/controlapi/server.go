@@ -130,6 +130,7 @@ func New(config Config) *Server {
 	local.isOverridePending = config.IsOverridePending
 	leader := &livenessLeader{replica: local, dial: config.Dial, logger: config.Logger}
 	lease := &fleetLease{fleet: config.State}
+	rounds := newShardRounds(config.Groups.GetShardCount())
 	server := &Server{
 		config:     config,
 		replica:    local,
@@ -139,17 +140,17 @@ func New(config Config) *Server {
 		forwarder:  newHeartbeatForwarder(local, leader, lease, config.Logger),
 		addresses:  newAddressVerifier(local, config.Dial, config.Resolver),
 		deleter: &bucketDeleter{
-			replica:    local,
-			setSeal:    config.SetSeal,
-			shardCount: config.Groups.GetShardCount(),
-			logger:     config.Logger,
+			replica: local,
+			setSeal: config.SetSeal,
+			rounds:  rounds,
+			logger:  config.Logger,
 		},
 	}
 	server.reachability = newReachabilityChecker(server.addresses)
 	server.counters = &storeCounterGuard{replica: local, forwarder: server.forwarder, logger: config.Logger}
 	server.profiles = &profileRecorder{replica: local, logger: config.Logger}
 	server.flusher = &accessFlusher{state: config.State, flushState: config.FlushState}
-	server.publisher = newBucketPublisher(local, config)
+	server.publisher = newBucketPublisher(local, config, rounds)
 	server.gateways = newGatewayService(local)
 	server.rejoinKeys = rejoinTicketKeys{masterkey.DeriveSubkeys(config.MasterKeys, masterkey.RejoinTickets)}
 	server.noticeRoots = masterkey.DeriveSubkeys(config.MasterKeys, masterkey.AddressNotices)

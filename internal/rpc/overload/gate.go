@@ -39,6 +39,9 @@ type Limits struct {
 	Timeout time.Duration
 	// KeepsPermits disables permitLease, for permits that stand for memory.
 	KeepsPermits bool
+	// IsBusy, if set, reports whether the account of ctx waits for processors. Its requests then renew their leases,
+	// because more of them would only slow down each other.
+	IsBusy func(ctx context.Context) bool
 }
 
 // Request describes what a Gate admits.
@@ -93,17 +96,31 @@ func (gate *Gate) AdmitRequest(ctx context.Context, request Request) (release fu
 		return grant.Release, nil
 	}
 	admitted := &admittedRequest{grant: grant}
+	admitted.mutex.Lock()
+	defer admitted.mutex.Unlock()
 	admitted.lease = time.AfterFunc(permitLease, func() {
+		if gate.limits.IsBusy != nil && gate.limits.IsBusy(ctx) {
+			admitted.renewLease()
+			return
+		}
 		admitted.replaceGrant(gate.longRunningPermits.TryAcquire(ctx, int64(request.PermitCount)))
 	})
 	return admitted.releaseGrant, nil
 }
 
 type admittedRequest struct {
-	lease *time.Timer
-	// mutex guards grant, which is nil after the release.
+	// mutex guards lease, and grant, which is nil after the release.
 	mutex sync.Mutex
+	lease *time.Timer
 	grant *fairshare.Grant
+}
+
+func (admitted *admittedRequest) renewLease() {
+	admitted.mutex.Lock()
+	defer admitted.mutex.Unlock()
+	if admitted.grant != nil {
+		admitted.lease.Reset(permitLease)
+	}
 }
 
 // replaceGrant has no effect for a nil replacement.
@@ -121,9 +138,9 @@ func (admitted *admittedRequest) replaceGrant(replacement *fairshare.Grant) {
 }
 
 func (admitted *admittedRequest) releaseGrant() {
-	admitted.lease.Stop()
 	admitted.mutex.Lock()
 	defer admitted.mutex.Unlock()
+	admitted.lease.Stop()
 	if admitted.grant != nil {
 		admitted.grant.Release()
 		admitted.grant = nil

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
+
+	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
+)
+
+func newTestFilter(ctx context.Context) *requestFilter {
+	filter := newRequestFilter(ctx, nil, nil, nil, Config{
+		Client: client.Options{MemoryLimit: 512 << 20}, MaxConnections: 64, MaxActiveRequests: 8,
+	})
+	filter.processorShares = fairshare.NewSemaphore(2 * unitsPerProcessor)
+	return filter
+}
+
+type addressedConnection struct{ net.Conn }
+
+func (addressedConnection) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+func newTestRequest(filter *requestFilter, accountID int, body *wireBody) *request {
+	exchange := &fasthttp.RequestCtx{}
+	exchange.Init2(&clientConnection{Conn: addressedConnection{}}, nil, false)
+	return &request{filter: filter, ctx: filter.ctx, http: exchange, body: body, account: auth.Account{UserID: accountID}}
+}
+
+func newDocumentRequest(filter *requestFilter, accountID int) *request {
+	return newTestRequest(filter, accountID, &wireBody{readCount: smallDocumentSize, err: io.EOF})
+}
+
+// startAction returns a function that reports whether action has ended.
+func startAction(action func() error) (hasEnded func() bool) {
+	result := make(chan error, 1)
+	go func() { result <- action() }()
+	return func() bool {
+		synctest.Wait()
+		return len(result) > 0
+	}
+}
+
+func TestWorkOnBodiesWaitsForTheAccountsShareOfTheProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter := newTestFilter(t.Context())
+		decoding := newDocumentRequest(filter, 1)
+		testcheck.RequireNoError(t, decoding.admitAccount())
+		second := newDocumentRequest(filter, 1)
+		isSecondAdmitted := startAction(second.admitAccount)
+		if isSecondAdmitted() {
+			t.Fatal("the account decodes two documents on two processors, expected one")
+		}
+		upload := newTestRequest(filter, 1, newTestBody(bytes.NewReader(make([]byte, 2*bodyQuantum)), 2*bodyQuantum))
+		testcheck.RequireNoError(t, upload.admitAccount())
+		isUploaded := startAction(func() error {
+			_, err := io.Copy(io.Discard, upload.body)
+			return err
+		})
+		if isUploaded() {
+			t.Fatal("the upload overtook the account's waiting document")
+		}
+		other := newDocumentRequest(filter, 2)
+		testcheck.RequireNoError(t, other.admitAccount())
+		other.finishDecoding()
+
+		// The waiting requests keep their permits, of which the account may have 6.
+		time.Sleep(admissionTimeout)
+		for range 3 {
+			startAction(newDocumentRequest(filter, 1).admitAccount)()
+		}
+		if err := newTestRequest(filter, 1, &wireBody{err: io.EOF}).admitAccount(); err == nil {
+			t.Error("a seventh request of the account was admitted, expected SlowDown")
+		}
+		decoding.finishDecoding()
+		if !isSecondAdmitted() {
+			t.Error("the second document still waits after the first was decoded")
+		}
+	})
+}
