@@ -24,8 +24,8 @@ Deleting 1.5 million rows took 1.84 to 1.89 s before, and 1.81 to 1.88 s after.
 250 ms for 5 TiB. From feature version 5, it reads at most 4,096. Above that it takes the proposer's verdict, if that is at most 5 s old, and otherwise asks for
 one. During the commit of 60,000 segments, the slowest write of another client took 163 ms before, and 15 ms after (one run each). The entry that completes 10,000 parts takes 50 ms.
 
-**Open: deletions in random order.** The gaps join only in the last entries, so one later seek crosses most of the rows: 0.75 to 0.89 s for 1.5 million that no compaction
-had removed. The attempt was to probe at every deletion while probes find long gaps:
+**Deletions in random order.** The gaps join only in the last entries, so one later seek crosses most of the rows: 0.75 to 0.89 s for 1.5 million that no compaction
+had removed. The first attempt was to probe at every deletion while probes find long gaps:
 
 | Ranges kept | Slowest entry of 1,000 deletions | The seek | All deletions |
 |---|---|---|---|
@@ -35,6 +35,18 @@ had removed. The attempt was to probe at every deletion while probes find long g
 
 It misses the limit of 100 ms, and would slow the deletions of tables in which apply never seeks. More ranges need a tree, because a seek copies and searches their list.
 
+The ranges are now in a tree of up to 32 MiB, and 64 MiB for all groups. A probe continues in both directions while the gaps take 32 steps on average, for up to 32,000 steps, and the next probe
+resumes there. So each deleted row is crossed about once, and later deletions join the gaps without a read. Single runs with 1.5 million rows, on a loaded machine:
+
+| Order | The seek before | After | Slowest entry after | All deletions, before and after |
+|---|---|---|---|---|
+| Random | 491 ms | 3 to 10 ms | 31 ms | 5.9 s, 6.6 to 7.2 s |
+| Ascending, first all but every hundredth | 320 ms | 14 ms | 6 ms | 0.9 s, 1.8 s |
+| Ascending | 0.1 ms | 0.1 ms | 6 ms | 1.4 s, 1.6 s |
+
+A probe that ended after 64 short gaps left a ninth of the rows unknown, because the known gaps of earlier probes count as short. It now ends after 512.
+A restart during the last sixteenth of such deletions, or over about 5 million rows without a compaction, can still leave a longer seek.
+
 **Tests.** `TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted`, `TestGetDoesNotStepOverEarlierValuesOfDeletedKey`, `TestSeekDoesNotStepOverRowsThatWereDeletedBeforeARestart`
 and `TestInsertionsAtOneEndKeepADeletedRange` count steps. `TestDeletedRangesHideNoRow` compares the results with a model. `TestApplyNeverChecksTheSegmentsOfLargeContent`
-covers large objects. `TestSeekDoesNotStepOverRowsThatWereDeletedInRandomOrder` shows the open case, and is expected to fail.
+covers large objects. `TestSeekDoesNotStepOverRowsThatWereDeletedOutOfOrder` and `TestProbedGapsHideNoRow` cover the other orders.

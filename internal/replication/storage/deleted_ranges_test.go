@@ -143,6 +143,72 @@ func TestInsertionsAtOneEndKeepADeletedRange(t *testing.T) {
 	expectShortSeek(t, store)
 }
 
+// In both orders, the gaps between the remaining rows join only in the last entries.
+func TestSeekDoesNotStepOverRowsThatWereDeletedOutOfOrder(t *testing.T) {
+	const rowCount, stride = 50_000, 100
+	strided := listOffsets(rowCount)
+	slices.SortStableFunc(strided, func(left, right int) int { return min(right%stride, 1) - min(left%stride, 1) })
+	for name, order := range map[string][]int{"random": rand.New(rand.NewPCG(1, 2)).Perm(rowCount), "strided": strided} {
+		t.Run(name, func(t *testing.T) {
+			store := openTestGroup(t)
+			deleteRows(t, store, order)
+			transaction := store.Begin()
+			defer transaction.Close()
+			if stepCount := countStepsToEnd(t, transaction, formatVersionKey(0)); stepCount > rowCount/2 {
+				t.Errorf("the seek took %d steps, expected at most %d", stepCount, rowCount/2)
+			}
+		})
+	}
+}
+
+// A sixteenth of the rows is written again, in the gaps that the probes have recorded.
+func TestProbedGapsHideNoRow(t *testing.T) {
+	const rowCount = 20_000
+	store := openTestGroup(t)
+	random := rand.New(rand.NewPCG(5, 6))
+	rows := map[string]bool{}
+	commitTransaction(t, store, func(transaction *Transaction) {
+		for index := range rowCount {
+			transaction.Set(formatVersionKey(index), nil)
+			rows[string(formatVersionKey(index))] = true
+		}
+	})
+	order := random.Perm(rowCount)
+	for batch := range slices.Chunk(slices.Concat(order, order), 400) {
+		commitTransaction(t, store, func(transaction *Transaction) {
+			for _, index := range batch {
+				transaction.Delete(formatVersionKey(index))
+				delete(rows, string(formatVersionKey(index)))
+				if len(rows) < rowCount/16 && random.IntN(16) == 0 {
+					key := formatVersionKey(random.IntN(rowCount))
+					transaction.Set(key, nil)
+					rows[string(key)] = true
+				}
+			}
+			if len(rows) < rowCount/8 {
+				expectRowsInRange(t, transaction, rows, formatVersionKey(random.IntN(100)), []byte("w"))
+			}
+		})
+	}
+}
+
+func TestDeletedRangesOfAllGroupsHaveAMemoryLimit(t *testing.T) {
+	store := openTestGroup(t)
+	store.state.deletedRangeBytes.Store(maxTotalRangeBytes + 1)
+	longest := newKeyRange([]byte("longest"), 1<<20)
+	commitTransaction(t, store, func(transaction *Transaction) {
+		transaction.deletedRanges.addRange(longest)
+		for index := range minGroupRangeBytes / rangeOverheadBytes {
+			transaction.deletedRanges.addRange(newKeyRange(formatVersionKey(index), index))
+		}
+	})
+	_, hasLongest := store.deletedRanges.findContaining(longest.lower)
+	if store.deletedRangeBytes > minGroupRangeBytes || !hasLongest {
+		t.Errorf("the ranges have %d bytes, and the longest: %v; expected at most %d bytes with it",
+			store.deletedRangeBytes, hasLongest, minGroupRangeBytes)
+	}
+}
+
 func TestGetDoesNotStepOverEarlierValuesOfDeletedKey(t *testing.T) {
 	const cycleCount = 2000
 	commitTransaction(t, openTestGroup(t), func(transaction *Transaction) {

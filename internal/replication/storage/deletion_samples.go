@@ -65,11 +65,12 @@ func (s *GroupStore) loadDeletedRanges() error {
 		if !bytes.HasPrefix(key, encodePrefix(transaction.generation)) {
 			continue
 		}
+		transaction.deletedRanges.resumeKey = nil
 		if err := transaction.probeDeletedRange(key); err != nil {
 			return fmt.Errorf("find the deleted rows of group %s: %w", s.group, err)
 		}
 	}
-	s.deletedRanges = transaction.deletedRanges
+	s.keepDeletedRanges(transaction.deletedRanges)
 	return nil
 }
 

@@ -129,7 +129,7 @@ func (s *State) confirmEmptyRange(candidate emptyRange) {
 	ranges.commitMutex.Unlock()
 
 	// An entry that is committed after this call has split the candidate, so the scan may skip it.
-	entries, err := newEntryIterator(s.database, ranges.getList(), candidate.lower, candidate.upper)
+	entries, err := newEntryIterator(s.database, newRangeList(ranges.getList()), candidate.lower, candidate.upper)
 	isEmpty := false
 	if err == nil {
 		isEmpty = !entries.seekEntry(candidate.lower)
@@ -152,13 +152,38 @@ func (s *State) confirmEmptyRange(candidate emptyRange) {
 	})
 }
 
+// rangeFinder has the empty ranges that an entryIterator skips.
+type rangeFinder interface {
+	// findFirstAbove returns, of the ranges whose upper bound exceeds key, one with the least lower bound.
+	findFirstAbove(key []byte) (first emptyRange, found bool)
+}
+
+// rangeList is a rangeFinder in ascending order of the lower bounds.
+type rangeList []emptyRange
+
+func newRangeList(known []emptyRange) rangeList {
+	list := slices.DeleteFunc(slices.Clone(known), func(empty emptyRange) bool { return empty.isPending })
+	slices.SortFunc(list, func(left, right emptyRange) int { return bytes.Compare(left.lower, right.lower) })
+	return list
+}
+
+func (list rangeList) findFirstAbove(key []byte) (first emptyRange, found bool) {
+	for _, empty := range list {
+		if bytes.Compare(key, empty.upper) < 0 {
+			return empty, true
+		}
+	}
+	return emptyRange{}, false
+}
+
 // entryIterator visits index entries or rows, by their complete keys. It seeks past the known
 // empty ranges, and collects the unknown ones that it crosses.
 type entryIterator struct {
 	iterator *pebble.Iterator
 	upper    []byte
-	// skipped has the empty ranges within the bounds, in ascending order of their lower bounds.
-	skipped []emptyRange
+	skipped  rangeFinder
+	// hasNarrowBounds holds once a skipped range has changed the bounds of iterator.
+	hasNarrowBounds bool
 	// end is the current upper bound of iterator: the start of the next skipped range, or upper.
 	end []byte
 	// origin is the lowest key that the last move could have reached.
@@ -169,14 +194,8 @@ type entryIterator struct {
 	minCandidateSize int
 }
 
-func newEntryIterator(reader pebble.Reader, known []emptyRange, lower, upper []byte) (*entryIterator, error) {
-	entries := &entryIterator{upper: upper, end: upper, minCandidateSize: minDeletedKeyCount}
-	for _, empty := range known {
-		if !empty.isPending && bytes.Compare(empty.lower, upper) < 0 && bytes.Compare(lower, empty.upper) < 0 {
-			entries.skipped = append(entries.skipped, empty)
-		}
-	}
-	slices.SortFunc(entries.skipped, func(left, right emptyRange) int { return bytes.Compare(left.lower, right.lower) })
+func newEntryIterator(reader pebble.Reader, skipped rangeFinder, lower, upper []byte) (*entryIterator, error) {
+	entries := &entryIterator{upper: upper, end: upper, skipped: skipped, minCandidateSize: minDeletedKeyCount}
 	var err error
 	entries.iterator, err = reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	return entries, err
@@ -197,18 +216,18 @@ func (entries *entryIterator) advanceEntry() bool {
 func (entries *entryIterator) seekOutsideRanges(key []byte) bool {
 	for entries.iterator.Error() == nil {
 		entries.end = entries.upper
-		for _, empty := range entries.skipped {
-			if empty.containsKey(key) {
-				key = empty.upper
-			} else if bytes.Compare(key, empty.lower) < 0 {
-				entries.end = empty.lower
-				break
-			}
-		}
 		if bytes.Compare(key, entries.upper) >= 0 {
 			break
 		}
-		if len(entries.skipped) > 0 {
+		if empty, found := entries.skipped.findFirstAbove(key); found && bytes.Compare(empty.lower, entries.upper) < 0 {
+			if empty.containsKey(key) {
+				key = empty.upper
+				continue
+			}
+			entries.end = empty.lower
+			entries.hasNarrowBounds = true
+		}
+		if entries.hasNarrowBounds {
 			entries.iterator.SetBounds(key, entries.end)
 		}
 		if entries.iterator.SeekGE(key) {

@@ -32,6 +32,8 @@ type GroupStore struct {
 	shared atomic.Pointer[sharedSnapshot]
 	// deletedRanges is nil while a transaction has it. Only a commit returns it, because it reflects the batch.
 	deletedRanges *deletedRanges
+	// deletedRangeBytes is the part of State.deletedRangeBytes from the last commit.
+	deletedRangeBytes int64
 }
 
 // GetRecord returns the current record. Its State is nil if there is no replica.
@@ -104,7 +106,7 @@ func (t *Transaction) Set(key, value []byte) {
 func (t *Transaction) Delete(key []byte) {
 	t.deletedRanges.recordDeletion(t.finishOperation(t.batch.DeleteDeferred(prefixSize+len(key)), key))
 	if t.deletedRanges.deletionCount%deletionsPerProbe == 0 {
-		t.writeError = cmp.Or(t.writeError, t.probeDeletedRange(t.encodeKey(key)))
+		t.writeError = cmp.Or(t.writeError, t.probeDeletion(t.encodeKey(key)))
 	}
 	if t.deletedRanges.deletionCount%deletionsPerSample == 0 && t.store != nil {
 		t.writeError = cmp.Or(t.writeError, t.sampleDeletion(t.encodeKey(key)))
@@ -137,7 +139,7 @@ func (t *Transaction) Commit(state *pb.AppliedState) error {
 		return fmt.Errorf("commit state of group %s: %w", store.group, err)
 	}
 	store.record = record
-	store.deletedRanges = t.deletedRanges
+	store.keepDeletedRanges(t.deletedRanges)
 	store.renewSnapshot()
 	return nil
 }

@@ -85,7 +85,7 @@ func (view *ShardsView) NewIterator(lower, upper []byte) (kv.Iterator, error) {
 	if view.state.index == nil || bytes.Compare(lower, upper) >= 0 {
 		return view.mergeRows(lower, upper)
 	}
-	entries, err := newEntryIterator(view.snapshot, view.emptyRanges, encodeIndexBound(lower), encodeIndexBound(upper))
+	entries, err := newEntryIterator(view.snapshot, newRangeList(view.emptyRanges), encodeIndexBound(lower), encodeIndexBound(upper))
 	if err != nil {
 		return nil, fmt.Errorf("create iterator: %w", err)
 	}

@@ -56,6 +56,8 @@ type State struct {
 	// block cache write-locks a part of it. With hundreds of readers, each handover of that
 	// lock waits for the run queue, and so do the reads of transactions, which need no permit.
 	readPermits chan struct{}
+	// deletedRangeBytes is the memory of the deletedRanges of all groups.
+	deletedRangeBytes atomic.Int64
 
 	// index is nil if no rows are indexed.
 	index           *kv.Index

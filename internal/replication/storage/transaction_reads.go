@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,10 +9,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/replication/kv"
 )
-
-// deletionsPerProbe spreads the discovery of a long deleted range over the entries that delete it. It is
-// prime, so that the probes reach each table of a command that deletes from several in turn.
-const deletionsPerProbe = 509
 
 // Get implements kv.Reader. Most keys that a command reads do not exist yet, so unlike
 // pebble.Batch.Get it consults the filters of the lowest level before it reads a block.
@@ -58,7 +53,7 @@ func (t *Transaction) NewIterator(lower, upper []byte) (kv.Iterator, error) {
 }
 
 func (t *Transaction) newRangeIterator(lower, upper []byte) (*transactionIterator, error) {
-	entries, err := newEntryIterator(t.batch, t.deletedRanges.listTouching(lower, upper), lower, upper)
+	entries, err := newEntryIterator(t.batch, t.deletedRanges, lower, upper)
 	if err != nil {
 		return nil, fmt.Errorf("create iterator: %w", err)
 	}
@@ -107,31 +102,4 @@ func (rows *transactionIterator) Close() error {
 		}
 	}
 	return nil
-}
-
-// probeDeletedRange crosses the deleted rows around encodedKey, which was just deleted, within its table.
-func (t *Transaction) probeDeletedRange(encodedKey []byte) error {
-	index, isKnown := t.deletedRanges.findContaining(encodedKey)
-	if isKnown || len(encodedKey) == prefixSize {
-		return nil
-	}
-	lower := encodedKey[:prefixSize+1]
-	upper := kv.PrefixEnd(lower)
-	if index > 0 {
-		lower = slices.MaxFunc([][]byte{lower, t.deletedRanges.list[index-1].upper}, bytes.Compare)
-	}
-	preceding, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: encodedKey})
-	if err != nil {
-		return err
-	}
-	if preceding.Last() {
-		lower = slices.Concat(preceding.Key(), []byte{0})
-	}
-	precedingError := preceding.Close()
-	following, err := t.newRangeIterator(lower, upper)
-	if err != nil {
-		return err
-	}
-	following.First()
-	return errors.Join(precedingError, following.Close())
 }
