@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/client"
@@ -41,6 +42,38 @@ func (request *request) cancelOnDisconnect() {
 		timer.Stop()
 		cancel(nil)
 	})
+}
+
+// cancelAbandonedDownload makes the request's context end if its client closes the connection while the request has
+// waited for over admissionTimeout. A download waits for memory for up to 20 s, so the backlog of an overload would
+// otherwise outlast it. stop must precede the response, which a client may read after it has sent a FIN.
+func (request *request) cancelAbandonedDownload() (stop func()) {
+	socket := getClientConnection(request.http).socket
+	ctx, cancel := context.WithCancelCause(request.ctx)
+	request.ctx = ctx
+	request.addCleanup(func() { cancel(nil) })
+	// mutex guards timer, which is nil after stop.
+	var mutex sync.Mutex
+	var timer *time.Timer
+	mutex.Lock()
+	defer mutex.Unlock()
+	timer = time.AfterFunc(admissionTimeout, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case timer == nil:
+		case isPeerClosed(socket):
+			cancel(errClientDisconnected)
+		default:
+			timer.Reset(admissionTimeout)
+		}
+	})
+	return func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }
 
 // isPeerConnected does not rely on the keep-alive timeout, which stops while bytes, such as

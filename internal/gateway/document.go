@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 const (
@@ -21,8 +23,12 @@ const (
 	documentTimeoutFactor = 2
 )
 
+// reserveDocumentMemory also ends the reading of a document whose request the gate would refuse.
 func (request *request) reserveDocumentMemory(size int64) error {
-	if !request.tryReserve(request.filter.documentMemory, size) {
+	gate, _ := request.selectGate()
+	err := gate.CheckQueue(fairshare.WithAccount(request.ctx, uint64(request.account.UserID)), 1)
+	if err != nil || !request.tryReserve(request.filter.documentMemory, size) {
+		overloadCounter.Inc()
 		return errSlowDown
 	}
 	return nil

@@ -32,7 +32,7 @@ var (
 	errAccessLocked = newAPIError(http.StatusServiceUnavailable, "ServiceUnavailable",
 		controlerror.ErrAccessLocked.Error())
 	errClientDisconnected = newAPIError(http.StatusBadRequest, "ClientDisconnected",
-		"The client closed its side of the connection before the write was committed.")
+		"The client closed its side of the connection before the request took effect.")
 )
 
 // errorMappings is searched in order, so specific errors precede general ones.

@@ -149,6 +149,7 @@ func (*clusterBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) 
 var errRangeIgnored = errors.New("range does not apply")
 
 func (request *request) openObject(input *s3.GetObjectInput) (reader *client.Reader, selected selection, err error) {
+	defer request.cancelAbandonedDownload()()
 	name := newObjectName(input.Bucket, input.Key)
 	ctx := servicereport.WithRecipient(request.ctx, servicereport.Recipient{
 		Account:            ids.AccountID(request.account.UserID),

@@ -37,6 +37,8 @@ func (request *request) shareProcessors(ctx context.Context) (err error) {
 		request.body.onQuantum = func() { yieldProcessor(ctx, shares) }
 	case request.body.readCount > maxUnmeteredDocumentSize && request.form == nil:
 		request.decodingGrant, err = shares.Acquire(ctx, unitsPerProcessor)
+		// A released grant starts its successor ahead of the goroutines that the network has woken, and would starve them.
+		runtime.Gosched()
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
 
 func newTestFilter(ctx context.Context) *requestFilter {
@@ -85,4 +86,48 @@ func TestWorkOnBodiesWaitsForTheAccountsShareOfTheProcessors(t *testing.T) {
 			t.Error("the second document still waits after the first was decoded")
 		}
 	})
+}
+
+func TestDocumentIsNotReadIfTheGateWouldRefuseIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter := newTestFilter(t.Context())
+		filter.gate = overload.NewGate(overload.Limits{PermitCount: 1, Timeout: admissionTimeout, KeepsPermits: true})
+		admitRequest := func() error { return newTestRequest(filter, 1, &wireBody{err: io.EOF}).admitAccount() }
+		testcheck.RequireNoError(t, admitRequest())
+		startAction(admitRequest)
+		time.Sleep(admissionTimeout / 2)
+		startAction(admitRequest)
+		startAction(admitRequest)()
+		testcheck.RequireNoError(t, newDocumentRequest(filter, 1).reserveDocumentMemory(maxDocumentSize))
+		time.Sleep(admissionTimeout * 3 / 4) // The first waiter has timed out.
+		if err := newDocumentRequest(filter, 1).reserveDocumentMemory(maxDocumentSize); err == nil {
+			t.Error("the document of the refused account got memory, expected SlowDown")
+		}
+		testcheck.RequireNoError(t, newDocumentRequest(filter, 2).reserveDocumentMemory(maxDocumentSize))
+		time.Sleep(admissionTimeout)
+	})
+}
+
+func TestWaitingDownloadEndsOnceItsClientHasLeft(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	defer listener.Close()
+	peer, err := net.Dial("tcp", listener.Addr().String())
+	testcheck.RequireNoError(t, err)
+	socket, err := listener.Accept()
+	testcheck.RequireNoError(t, err)
+	defer socket.Close()
+	startDownload := func() (download *request, stop func()) {
+		download = newTestRequest(newTestFilter(t.Context()), 1, nil)
+		getClientConnection(download.http).socket = socket.(*net.TCPConn)
+		return download, download.cancelAbandonedDownload()
+	}
+	responding, stopResponding := startDownload()
+	stopResponding()
+	waiting, stopWaiting := startDownload()
+	defer stopWaiting()
+	testcheck.RequireNoError(t, peer.Close())
+	testcheck.WaitUntil(t, "the end of the waiting download", func() bool { return waiting.ctx.Err() != nil })
+	testcheck.RequireNoError(t, responding.ctx.Err())
 }

@@ -151,11 +151,10 @@ func (gate *Gate) waitForPermits(ctx context.Context, request Request) (*fairsha
 	if !request.IsRefusable {
 		return gate.permits.AcquireFirst(ctx, int64(request.PermitCount))
 	}
-	timeoutFraction := minTimeoutFraction + (1-minTimeoutFraction)*request.Rank
-	requestCount, accountCount := gate.permits.CountWaiters(ctx)
-	if float64(requestCount*accountCount) > timeoutFraction*gate.getQueueLimit() {
-		return nil, gate.refuseRequest()
+	if err := gate.CheckQueue(ctx, request.Rank); err != nil {
+		return nil, err
 	}
+	timeoutFraction := getTimeoutFraction(request.Rank)
 	startedAt := time.Now()
 	initialCount := gate.dequeuedCount.Load()
 	waitContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFraction*float64(gate.limits.Timeout)))
@@ -171,6 +170,19 @@ func (gate *Gate) waitForPermits(ctx context.Context, request Request) (*fairsha
 		return nil, gate.refuseRequest()
 	}
 	return grant, err
+}
+
+func getTimeoutFraction(rank float64) float64 {
+	return minTimeoutFraction + (1-minTimeoutFraction)*rank
+}
+
+// CheckQueue returns an error that wraps ErrRefused if a refusable request of rank would now be refused without a wait.
+func (gate *Gate) CheckQueue(ctx context.Context, rank float64) error {
+	requestCount, accountCount := gate.permits.CountWaiters(ctx)
+	if float64(requestCount*accountCount) > getTimeoutFraction(rank)*gate.getQueueLimit() {
+		return gate.refuseRequest()
+	}
+	return nil
 }
 
 // getQueueLimit returns the number of requests behind which one is refused without a wait. It follows
