@@ -16,6 +16,7 @@ func (queue accountQueue) Len() int { return len(queue) }
 func (queue accountQueue) Less(left, right int) bool {
 	return cmp.Or(
 		cmp.Compare(queue[left].heldSize, queue[right].heldSize),
+		cmp.Compare(queue[left].firstRank, queue[right].firstRank),
 		cmp.Compare(queue[left].firstArrivalIndex, queue[right].firstArrivalIndex),
 	) < 0
 }
@@ -43,6 +44,7 @@ func (queue *accountQueue) Pop() any {
 
 // placeAccount inserts holder, which has a waiter, or restores the order after a change of it.
 func (queue *accountQueue) placeAccount(holder *account) {
+	holder.firstRank = holder.getFirstRequest().rank
 	holder.firstArrivalIndex = holder.getFirstRequest().arrivalIndex
 	if holder.queueIndex == notQueued {
 		heap.Push(queue, holder)

@@ -24,7 +24,7 @@ const (
 //
 //   - An account gets more only while it holds at most maxHeldPerFreeUnit times what would
 //     stay free, and less when little is free. So capacity remains for the accounts that arrive later.
-//   - Of the accounts that wait, the one that holds least is served first.
+//   - Of the accounts that wait, the one that holds least is served first, and of equal ones one with an AcquireFirst.
 //   - The requests of one account are served in order of arrival, those of AcquireFirst before the others.
 //
 // It is safe for concurrent use.
@@ -50,14 +50,17 @@ type Semaphore struct {
 	// watchers has an open channel for each uncontended account whose contention is watched.
 	watchers     map[*account]chan struct{}
 	arrivalCount uint64
+	// waiterCount counts those of all accounts.
+	waiterCount int
 }
 
 type account struct {
 	id       uint64
 	heldSize int64
 	waiters  waitqueue.Queue[pendingRequest]
-	// queueIndex and firstArrivalIndex belong to accountQueue.
+	// queueIndex, firstRank and firstArrivalIndex belong to accountQueue.
 	queueIndex        int
+	firstRank         waitqueue.Rank
 	firstArrivalIndex uint64
 }
 
@@ -65,6 +68,7 @@ func (account *account) getFirstRequest() *pendingRequest { return &account.wait
 
 type pendingRequest struct {
 	size int64
+	rank waitqueue.Rank
 	// arrivalIndex orders the requests of all accounts.
 	arrivalIndex uint64
 	// grant is set at the admission.
@@ -133,20 +137,21 @@ func (semaphore *Semaphore) Acquire(ctx context.Context, size int64) (*Grant, er
 	return semaphore.acquireUnits(ctx, size, false)
 }
 
-// AcquireFirst is Acquire that precedes the account's calls of Acquire.
+// AcquireFirst is Acquire that precedes the calls of Acquire by its account, and by those that hold as much.
 func (semaphore *Semaphore) AcquireFirst(ctx context.Context, size int64) (*Grant, error) {
 	return semaphore.acquireUnits(ctx, size, true)
 }
 
-// CountWaiters returns the number of waiting requests of the account of ctx, and the number of waiting accounts.
-func (semaphore *Semaphore) CountWaiters(ctx context.Context) (requestCount, accountCount int) {
+// CountWaiters returns the number of waiting requests of the account of ctx, and estimates how many requests of
+// all accounts would precede another one: the waiting accounts take turns.
+func (semaphore *Semaphore) CountWaiters(ctx context.Context) (requestCount, precedingCount int) {
 	accountID := findRequest(ctx).getAccountID()
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
 	if holder := semaphore.waitingAccounts[accountID]; holder != nil {
 		requestCount = holder.waiters.Len()
 	}
-	return requestCount, len(semaphore.waitingAccounts)
+	return requestCount, min((requestCount+1)*len(semaphore.waitingAccounts), semaphore.waiterCount)
 }
 
 func (semaphore *Semaphore) acquireUnits(ctx context.Context, size int64, isFirst bool) (*Grant, error) {
@@ -174,7 +179,9 @@ func (semaphore *Semaphore) addWaiter(accountID uint64, size int64, isFirst bool
 	defer semaphore.mutex.Unlock()
 	semaphore.arrivalCount++
 	holder := semaphore.openAccount(accountID)
-	waiter := holder.waiters.Add(pendingRequest{size: size, arrivalIndex: semaphore.arrivalCount}, waitqueue.GetUrgencyRank(isFirst))
+	rank := waitqueue.GetUrgencyRank(isFirst)
+	waiter := holder.waiters.Add(pendingRequest{size: size, rank: rank, arrivalIndex: semaphore.arrivalCount}, rank)
+	semaphore.waiterCount++
 	semaphore.waitingAccounts[accountID] = holder
 	semaphore.updateAccount(holder)
 	semaphore.serveWaiters()
@@ -189,6 +196,7 @@ func (semaphore *Semaphore) cancelWaiter(holder *account, waiter *waitqueue.Wait
 	semaphore.mutex.Lock()
 	defer semaphore.mutex.Unlock()
 	if holder.waiters.Remove(waiter) {
+		semaphore.waiterCount--
 		semaphore.releaseUnits(holder, 0)
 	} else {
 		semaphore.releaseUnits(holder, waiter.Request.size)
@@ -273,6 +281,7 @@ func (semaphore *Semaphore) serveWaiters() {
 		}
 		first.grant = semaphore.newGrant(holder, first.size)
 		holder.waiters.Admit(holder.waiters.GetFirst())
+		semaphore.waiterCount--
 		semaphore.updateAccount(holder)
 	}
 }

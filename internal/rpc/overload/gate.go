@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,7 +49,8 @@ type Limits struct {
 type Request struct {
 	// PermitCount is the request's cost.
 	PermitCount int
-	// IsRefusable is false for a request that continues an operation. It precedes its account's others.
+	// IsRefusable is false for a request that continues an operation. It precedes the others of its account, and
+	// those of the accounts that hold as many permits.
 	IsRefusable bool
 	// Rank is from 0 to 1, and a lower one shortens the timeout. An operation that passes several
 	// gates has one random rank, so that overloaded gates all refuse the same operations.
@@ -178,20 +180,25 @@ func getTimeoutFraction(rank float64) float64 {
 
 // CheckQueue returns an error that wraps ErrRefused if a refusable request of rank would now be refused without a wait.
 func (gate *Gate) CheckQueue(ctx context.Context, rank float64) error {
-	requestCount, accountCount := gate.permits.CountWaiters(ctx)
-	if float64(requestCount*accountCount) > getTimeoutFraction(rank)*gate.getQueueLimit() {
+	_, precedingCount := gate.permits.CountWaiters(ctx)
+	if float64(precedingCount) > gate.getQueueLimit(rank) {
 		return gate.refuseRequest()
 	}
 	return nil
 }
 
-// getQueueLimit returns the number of requests behind which one is refused without a wait. It follows
-// the throughput only after a refusal, because that is also low during a failover.
-func (gate *Gate) getQueueLimit() float64 {
-	if last := gate.lastRefusal.Load(); last != nil && time.Since(*last) < predictionDuration {
-		return float64(min(max(gate.dequeuedPerTimeout.Load(), int64(gate.limits.PermitCount)), maxWaitingRequests))
+// getQueueLimit returns the number of requests behind which one of rank is refused without a wait. It follows
+// the throughput only after a refusal, because that is also low during a failover. The highest rank then counts as
+// a random one. Its requests would otherwise keep the queue so long that no operation with several gates passes.
+func (gate *Gate) getQueueLimit(rank float64) float64 {
+	if last := gate.lastRefusal.Load(); last == nil || time.Since(*last) >= predictionDuration {
+		return getTimeoutFraction(rank) * maxWaitingRequests
 	}
-	return maxWaitingRequests
+	if rank == 1 {
+		rank = rand.Float64()
+	}
+	servedCount := min(max(gate.dequeuedPerTimeout.Load(), int64(gate.limits.PermitCount)), maxWaitingRequests)
+	return getTimeoutFraction(rank) * float64(servedCount)
 }
 
 func (gate *Gate) refuseRequest() error {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 )
 
 // gateLoad is open-loop traffic on a gate, in virtual time.
@@ -184,4 +186,43 @@ func TestBurstsAndSlowTransfersAreNotRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The capacity is 100 requests a second. 400 are offered, each by another account, and every tenth is a listing.
+func TestOverloadByManyAccountsIsRefusedEarlyAndEvenly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const warmUpCount, measuredCount, serviceTime = 4000, 20_000, 100 * time.Millisecond
+		gate := NewGate(testLimits)
+		var requests sync.WaitGroup
+		var listingCount, slowRefusalCount, slowCommitCount atomic.Int64
+		for index := range warmUpCount + measuredCount {
+			request := Request{PermitCount: 1, IsRefusable: index%100 != 1, Rank: 1}
+			if index%10 == 0 {
+				request.Rank = float64(index%1000) / 1000
+			}
+			requests.Go(func() {
+				arrivedAt := time.Now()
+				release, err := gate.AdmitRequest(fairshare.WithAccount(t.Context(), uint64(1+index)), request)
+				switch delay := time.Since(arrivedAt); {
+				case index < warmUpCount:
+				case err != nil && delay > 0:
+					slowRefusalCount.Add(1)
+				case !request.IsRefusable && delay > serviceTime:
+					slowCommitCount.Add(1)
+				case err == nil && request.Rank < 1:
+					listingCount.Add(1)
+				}
+				if err == nil {
+					time.Sleep(serviceTime)
+					release()
+				}
+			})
+			time.Sleep(2500 * time.Microsecond)
+		}
+		requests.Wait()
+		if slowRefusalCount.Load() > measuredCount/20 || slowCommitCount.Load() > 0 || listingCount.Load() < measuredCount/100 {
+			t.Errorf("%d refusals and %d commits waited, and %d listings passed; expected at most %d, 0 and at least %d",
+				slowRefusalCount.Load(), slowCommitCount.Load(), listingCount.Load(), measuredCount/20, measuredCount/100)
+		}
+	})
 }
