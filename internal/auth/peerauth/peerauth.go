@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -55,6 +56,12 @@ func WithPeer(ctx context.Context, client Peer) context.Context {
 	return peer.NewContext(ctx, &peer.Peer{AuthInfo: AuthInfo{Peer: client}})
 }
 
+// ScheduledConn is a connection that can delay the computations of its handshake.
+type ScheduledConn interface {
+	// ScheduleHandshake is called before the first of them. claimsRole is not verified yet.
+	ScheduleHandshake(claimsRole bool) error
+}
+
 type serverCredentials struct {
 	credentials.TransportCredentials
 	authority   *x509.CertPool
@@ -78,6 +85,12 @@ func NewServerCredentials(
 	}
 	config := pki.NewCoordinatorServerTLS(certificate)
 	config.NextProtos = protocols
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if connection, isScheduled := hello.Conn.(ScheduledConn); isScheduled {
+			return nil, connection.ScheduleHandshake(slices.Contains(hello.SupportedProtos, pki.RoleProtocol))
+		}
+		return nil, nil
+	}
 	return serverCredentials{credentials.NewTLS(config), authority, authorities, getTime}, nil
 }
 

@@ -11,6 +11,10 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
+// RoleProtocol is offered through ALPN by a client with a role certificate, and never selected. It proves
+// nothing, and only lets a coordinator keep that handshake from waiting behind those of nodes and customers.
+const RoleProtocol = "nimbara-role"
+
 // Identity is what a client's certificate proves. The zero value is a client
 // without a certificate.
 type Identity struct {
@@ -47,6 +51,9 @@ func NewClientTLS(authorityPEM []byte, certificate *tls.Certificate) (*tls.Confi
 	RequireEndorsement(config, func() Authorities { return authorities })
 	if certificate != nil {
 		config.Certificates = []tls.Certificate{*certificate}
+	}
+	if GetClientRole(config) != "" {
+		config.NextProtos = []string{RoleProtocol, "h2"}
 	}
 	return config, nil
 }

@@ -19,6 +19,7 @@ var (
 // connection is an accepted TCP connection and its share of the limits.
 type connection struct {
 	handshake.Conn
+	schedulers *handshakeSchedulers
 	// handshakeAllowance is the number of bytes that the handshake may still read, and
 	// negative after the handshake.
 	handshakeAllowance int
@@ -45,6 +46,17 @@ type request struct {
 	isReceived bool
 	// progressAt is the time of the first frame, and then of the latest response frame.
 	progressAt time.Duration
+}
+
+// handshakeSchedulers keeps coordinators, gateways, workers and operators from waiting behind a reconnecting fleet.
+type handshakeSchedulers struct{ role, public *handshake.Scheduler }
+
+// ScheduleHandshake implements peerauth.ScheduledConn.
+func (c *connection) ScheduleHandshake(claimsRole bool) error {
+	if claimsRole {
+		return c.Schedule(c.schedulers.role)
+	}
+	return c.Schedule(c.schedulers.public)
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

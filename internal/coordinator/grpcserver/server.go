@@ -51,18 +51,18 @@ type Server struct {
 	serialService                             *callstream.Server
 
 	handshakes, publicConnections, nodeConnections, requestMemory *pool
-	handshakeScheduler                                            *handshake.Scheduler
+	handshakeSchedulers                                           handshakeSchedulers
 }
 
 // NewServer returns a server that is started with Serve.
 func NewServer(config Config) *Server {
 	server := &Server{
-		config:             config,
-		handshakeScheduler: handshake.NewScheduler(),
-		handshakes:         newConnectionPool("handshakes", config.Limits.HandshakeCount),
-		publicConnections:  newConnectionPool("public_connections", config.Limits.PublicConnectionCount),
-		nodeConnections:    newConnectionPool("node_connections", config.Limits.NodeConnectionCount),
-		requestMemory:      newPool("request_memory", config.Limits.RequestMemory, (*connection).getChargedSize),
+		config:              config,
+		handshakeSchedulers: handshakeSchedulers{role: handshake.NewScheduler(), public: handshake.NewScheduler()},
+		handshakes:          newConnectionPool("handshakes", config.Limits.HandshakeCount),
+		publicConnections:   newConnectionPool("public_connections", config.Limits.PublicConnectionCount),
+		nodeConnections:     newConnectionPool("node_connections", config.Limits.NodeConnectionCount),
+		requestMemory:       newPool("request_memory", config.Limits.RequestMemory, (*connection).getChargedSize),
 	}
 	server.clusterServer = server.newGRPCServer(clusterProfile)
 	server.nodeServer = server.newGRPCServer(nodeProfile)
@@ -137,7 +137,9 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) error {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
-			pending := &connection{Conn: handshake.Conn{Conn: accepted}, handshakeAllowance: maxHandshakeSize}
+			pending := &connection{
+				Conn: handshake.Conn{Conn: accepted}, schedulers: &server.handshakeSchedulers, handshakeAllowance: maxHandshakeSize,
+			}
 			pending.moveToPool(server.handshakes, getSubnetSource(accepted))
 			goroutines.Go(func() {
 				target, stream, err := server.identifyClient(pending)
@@ -175,7 +177,7 @@ func (server *Server) identifyClient(pending *connection) (*grpc.Server, identif
 	_ = pending.SetDeadline(deadline) // The handshake reports a closed connection.
 	var plaintext net.Conn
 	var info credentials.AuthInfo
-	err := pending.RunServer(server.handshakeScheduler, deadline, func() (err error) {
+	err := pending.RunServer(deadline, func() (err error) {
 		plaintext, info, err = server.config.Credentials.ServerHandshake(pending)
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
+	"github.com/nimbara/nimbara/internal/rpc/handshake"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -113,7 +115,7 @@ func (f *fixture) newNodeCertificate() (*tls.Certificate, ids.NodeID) {
 func (f *fixture) newClientTLS(certificate *tls.Certificate) *tls.Config {
 	config, err := pki.NewClientTLS(f.authority.CertificatePEM, certificate)
 	testcheck.RequireNoError(f.t, err)
-	config.NextProtos = []string{"h2"}
+	config.NextProtos = append(config.NextProtos, "h2")
 	return config
 }
 
@@ -334,5 +336,38 @@ func BenchmarkRequest(b *testing.B) {
 				}
 			})
 		})
+	}
+}
+
+func TestClusterProcessConnectsWhilePublicHandshakesWait(t *testing.T) {
+	f := startServer(t, func(*Limits) {})
+	var holders sync.WaitGroup
+	holdEnd := make(chan struct{})
+	for range runtime.GOMAXPROCS(0) {
+		holdStart := make(chan struct{})
+		holders.Go(func() {
+			_ = new(handshake.Conn).RunClient(f.handshakeSchedulers.public, time.Time{}, func() error {
+				close(holdStart)
+				<-holdEnd
+				return nil
+			})
+		})
+		<-holdStart
+	}
+	customerResult := make(chan error, 1)
+	customer := f.newClient(nil)
+	go func() { customerResult <- f.sendRequest(customer, &metadatapb.CompleteUploadRequest{}) }()
+	f.waitForUsage(f.handshakes, 1, 1)
+
+	if err := f.sendRequest(f.newClient(f.issueCertificate(pki.RoleAdmin)), &metadatapb.CompleteUploadRequest{}); err != nil {
+		t.Errorf("the operator's request returned %v, expected nil", err)
+	}
+	if len(customerResult) > 0 {
+		t.Error("the customer's request has ended, expected its handshake to wait for a permit")
+	}
+	close(holdEnd)
+	holders.Wait()
+	if err := <-customerResult; err != nil {
+		t.Errorf("the customer's request returned %v, expected nil", err)
 	}
 }

@@ -25,16 +25,15 @@ func NewScheduler() *Scheduler {
 // Conn is the transport of a TLS connection. Only Close may be concurrent with a handshake.
 type Conn struct {
 	net.Conn
-	// scheduler is nil outside a handshake.
+	// scheduler is set from Schedule to the end of the handshake.
 	scheduler               *Scheduler
 	deadline                time.Time
 	hasWritten, holdsPermit bool
 }
 
-// RunServer calls executeHandshake, which begins with a read of connection. It holds a permit of scheduler from the
-// return of each read to the next read or write. It fails after deadline, unless that is zero.
-func (connection *Conn) RunServer(scheduler *Scheduler, deadline time.Time, executeHandshake func() error) error {
-	connection.scheduler = scheduler
+// RunServer calls executeHandshake, which must call Schedule once it has read the client's first message.
+// It fails after deadline, unless that is zero.
+func (connection *Conn) RunServer(deadline time.Time, executeHandshake func() error) error {
 	connection.deadline = deadline
 	defer func() {
 		connection.releasePermit()
@@ -45,12 +44,19 @@ func (connection *Conn) RunServer(scheduler *Scheduler, deadline time.Time, exec
 
 // RunClient is RunServer for a handshake that computes before its first read.
 func (connection *Conn) RunClient(scheduler *Scheduler, deadline time.Time, executeHandshake func() error) error {
-	return connection.RunServer(scheduler, deadline, func() error {
-		if err := connection.acquirePermit(); err != nil {
+	return connection.RunServer(deadline, func() error {
+		if err := connection.Schedule(scheduler); err != nil {
 			return err
 		}
 		return executeHandshake()
 	})
+}
+
+// Schedule waits for a permit of scheduler. The handshake holds one until its next read or write, and
+// again from the return of each read.
+func (connection *Conn) Schedule(scheduler *Scheduler) error {
+	connection.scheduler = scheduler
+	return connection.acquirePermit()
 }
 
 func (connection *Conn) Read(buffer []byte) (int, error) {
