@@ -136,6 +136,8 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		AllowsExit:      with.machines.audits.AllowsExit,
 		IsUnlisted:      state.IsUnlisted,
 		Logger:          logger,
+
+		MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries,
 	})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,

@@ -229,7 +229,8 @@ func (change *Change) MarkExited(alias ids.NodeAlias, minScanEpoch fleet.Epoch) 
 		reason = "is " + string(facts.Summarize())
 	case facts.HasAny(fleet.Contained | fleet.ContainmentOverdue):
 		reason = "has a pending challenge"
-	case change.FeatureVersion >= feature.Version3 && change.state.IsUnlisted(alias):
+	case change.FeatureVersion >= feature.Version3 && change.state.IsUnlisted(alias) &&
+		(change.FeatureVersion < feature.Version5 || !change.state.MayHaveExitedInLostEntries(alias, change.settings, change.Time)):
 		reason = "may hold pieces that no slot names"
 	case uint64(minScanEpoch) < node.ExitEpoch:
 		reason = fmt.Sprintf("was scanned at fleet epoch %d, expected at least %d", minScanEpoch, node.ExitEpoch)

@@ -13,10 +13,12 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -42,7 +44,9 @@ type Config struct {
 	AllowsExit func(ids.NodeAlias) bool
 	// IsUnlisted is control.State.IsUnlisted.
 	IsUnlisted func(ids.NodeAlias) bool
-	Logger     *slog.Logger
+	// MayHaveExitedInLostEntries is that of control.State.
+	MayHaveExitedInLostEntries func(ids.NodeAlias, settings.Values, clustertime.Time) bool
+	Logger                     *slog.Logger
 }
 
 // Monitor marks nodes as exited on the control leader, and answers GetProgress on any
@@ -81,18 +85,27 @@ func (monitor *Monitor) Run(ctx context.Context) error {
 type candidate struct {
 	*fleet.Node
 	eligibleSince time.Time
+	// mayHaveExited is the result of Config.MayHaveExitedInLostEntries, which replaces the listing and the sample.
+	mayHaveExited bool
 }
 
 // listCandidates keeps eligibleSince for the nodes of previous.
 func (monitor *Monitor) listCandidates(previous []candidate) (candidates []candidate) {
 	previousTimes := map[ids.NodeAlias]time.Time{}
 	for _, node := range previous {
-		previousTimes[node.Alias] = node.eligibleSince
+		if node.mayHaveExited == monitor.config.IsUnlisted(node.Alias) { // A reconciliation adds slots.
+			previousTimes[node.Alias] = node.eligibleSince
+		}
 	}
 	view, _ := monitor.config.Fleet.GetView()
+	now := monitor.config.Groups.GetGroup(ids.ControlGroup).GetTime()
 	for node := range view.Nodes.AllNodes() {
-		if ranking.IsExitInProgress(node.Facts) && !monitor.config.IsUnlisted(node.Alias) {
-			candidates = append(candidates, candidate{node, cmp.Or(previousTimes[node.Alias], time.Now())})
+		if !ranking.IsExitInProgress(node.Facts) {
+			continue
+		}
+		isUnlisted := monitor.config.IsUnlisted(node.Alias)
+		if !isUnlisted || monitor.config.MayHaveExitedInLostEntries(node.Alias, view.Settings, now) {
+			candidates = append(candidates, candidate{node, cmp.Or(previousTimes[node.Alias], time.Now()), isUnlisted})
 		}
 	}
 	return candidates
@@ -121,13 +134,15 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 			vacatedShardCounts[ids.NodeAlias(alias)]++
 		}
 	}
-	var vacatedNodes []*fleet.Node
+	var vacatedNodes []candidate
 	var vacatedAliases []ids.NodeAlias
 	for _, node := range candidates {
 		// Reconciliation adds slots after the fence, so each scan must also follow the node's listing.
 		if vacatedShardCounts[node.Alias] == len(reports) && maxScanAge <= fetchedAt.Sub(node.eligibleSince) {
-			vacatedNodes = append(vacatedNodes, node.Node)
-			vacatedAliases = append(vacatedAliases, node.Alias)
+			vacatedNodes = append(vacatedNodes, node)
+			if !node.mayHaveExited {
+				vacatedAliases = append(vacatedAliases, node.Alias)
+			}
 		}
 	}
 	if err := monitor.config.DiscloseSamples(ctx, vacatedAliases); err != nil {
@@ -135,7 +150,7 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 	}
 	for _, node := range vacatedNodes {
 		// A challenge that is issued after these reports finds no slot, and is void.
-		if monitor.describeNodeBlocker(node.Alias, node.Facts) != "" || !monitor.config.AllowsExit(node.Alias) {
+		if !node.mayHaveExited && (monitor.describeNodeBlocker(node.Alias, node.Facts) != "" || !monitor.config.AllowsExit(node.Alias)) {
 			continue
 		}
 		// An upload can add a slot after a scan from before the fence. The state machine rejects

@@ -1,0 +1,13 @@
+# followup-23: a restore disqualified a node that had completed its exit
+
+**Found by** a model testing the product. The owner had removed the node, which then forfeited its held pay.
+
+**Cause.** The restored metadata waited for its reconciliation and its sample.
+
+**Fix.** A node that was online and exiting in the backup, and has been absent since the first hour after the recovery, exits after half of `node.offline_disqualify_after`, once no slot names it.
+
+**Cost.** An exiting node that fails at the time of a recovery keeps its held pay without a sample.
+
+**What remains.** A node whose whole exit followed the restore point looks like one that has failed. `TestNodeWhoseWholeExitIsLostExits` is an expected failure.
+
+**Test.** `TestExitingNodeThatNeverReturnsAfterARecoveryExits`.
