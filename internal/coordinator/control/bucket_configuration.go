@@ -182,12 +182,13 @@ func (change *Change) confirmBucketConfiguration(command *controlpb.ConfirmBucke
 
 // ListBucketsWithPendingConfiguration returns the buckets whose configuration a shard may lack.
 func (state *State) ListBucketsWithPendingConfiguration() []*controlpb.Bucket {
-	return state.buckets.listMatching((*controlpb.Bucket).GetIsConfigurationPending)
+	return state.buckets.listSubset(state.bucketsWithPendingConfiguration)
 }
 
 // ListBucketsWithPendingLock returns the buckets whose PendingLockRevision exceeds revision.
 func (state *State) ListBucketsWithPendingLock(revision uint64) []*controlpb.Bucket {
-	return state.buckets.listMatching(func(bucket *controlpb.Bucket) bool { return bucket.PendingLockRevision > revision })
+	buckets := state.buckets.listSubset(state.bucketsWithPendingLock)
+	return slices.DeleteFunc(buckets, func(bucket *controlpb.Bucket) bool { return bucket.PendingLockRevision <= revision })
 }
 
 func hasLifecycleRules(bucket *controlpb.Bucket) bool {
@@ -196,7 +197,7 @@ func hasLifecycleRules(bucket *controlpb.Bucket) bool {
 
 // ListBucketsWithLifecycle returns the buckets that have lifecycle rules, unless their account is being deleted.
 func (state *State) ListBucketsWithLifecycle() []*controlpb.Bucket {
-	buckets := state.buckets.listMatching(hasLifecycleRules)
+	buckets := state.buckets.listSubset(state.bucketsWithLifecycle)
 	return slices.DeleteFunc(buckets, func(bucket *controlpb.Bucket) bool {
 		return !IsAccountActive(state.GetAccount(ids.AccountID(bucket.AccountId)))
 	})

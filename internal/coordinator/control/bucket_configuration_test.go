@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,5 +71,29 @@ func TestChangeOfABucketMeasuresNoOtherBucket(t *testing.T) {
 	control.reloadState()
 	if size := control.state.buckets.getOwnedSize(accountID); size != 100*bucketSize {
 		t.Errorf("the account has %d bytes after a load, expected %d", size, 100*bucketSize)
+	}
+}
+
+func TestSearchForPendingWorkVisitsNoSettledBucket(t *testing.T) {
+	control := newFixture(t, 0)
+	accountID := control.expectResult(nil, &pb.CreateAccount{Name: "acme"})
+	enabling := &metadatapb.BucketChange{
+		Part: &metadatapb.BucketChange_Versioning{Versioning: metadatapb.Versioning_VERSIONING_ENABLED},
+	}
+	var bucketID uint64
+	for _, name := range []string{"pending", "settled"} {
+		bucketID = control.expectResult(nil, &pb.CreateBucket{AccountId: accountID, Name: name})
+		control.expectResult(nil, &pb.ConfigureBucket{BucketId: bucketID, Change: enabling})
+	}
+	revision := control.state.FindBucket("settled").GetConfiguration().GetRevision()
+	control.expectResult(nil, &pb.ConfirmBucketConfiguration{BucketId: bucketID, Revision: revision})
+	state := control.state
+	// A pass over all buckets would fail at this record.
+	state.buckets.byKey[bucketID] = nil
+	defer func(settled *pb.Bucket) { state.buckets.byKey[bucketID] = settled }(state.FindBucket("settled"))
+	found := slices.Concat(state.ListBucketsWithPendingConfiguration(), state.ListBucketsInDeletion(),
+		state.ListBucketsWithPendingLock(0), state.ListBucketsWithLifecycle())
+	if len(found) != 1 || found[0].GetName() != "pending" {
+		t.Errorf("the searches found %v, expected only the pending bucket", found)
 	}
 }

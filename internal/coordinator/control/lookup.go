@@ -75,7 +75,9 @@ func (state *State) HasBuckets() bool { return !state.buckets.isEmpty() }
 
 // ListBucketsInDeletion returns the buckets whose deletion has neither completed nor been undone.
 func (state *State) ListBucketsInDeletion() []*controlpb.Bucket {
-	return state.buckets.listMatching(func(bucket *controlpb.Bucket) bool {
-		return bucket.Phase != controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
-	})
+	return state.buckets.listSubset(state.bucketsInDeletion)
+}
+
+func isInDeletion(bucket *controlpb.Bucket) bool {
+	return bucket.Phase != controlpb.BucketPhase_BUCKET_PHASE_ACTIVE
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -24,6 +25,8 @@ type recordTable[Key cmp.Ordered, Record proto.Message] struct {
 	getOwner func(Record) uint64
 	// getSize, if set, returns the part of a record in the total of its owner. It requires getOwner.
 	getSize func(Record) int
+	// subsets are kept current by each change.
+	subsets []*recordSubset[Key, Record]
 
 	mutex   sync.RWMutex
 	byKey   map[Key]Record
@@ -31,6 +34,20 @@ type recordTable[Key cmp.Ordered, Record proto.Message] struct {
 	byOwner map[uint64][]Key
 	// sizeByOwner has no zeros.
 	sizeByOwner map[uint64]int
+}
+
+// recordSubset has the records of a table that satisfy isMember, so that a frequent search for them does not hold the
+// table's mutex for a pass over all others. That mutex guards byKey.
+type recordSubset[Key cmp.Ordered, Record proto.Message] struct {
+	isMember func(Record) bool
+	byKey    map[Key]Record
+}
+
+// addSubset precedes the first load.
+func (table *recordTable[Key, Record]) addSubset(isMember func(Record) bool) *recordSubset[Key, Record] {
+	subset := &recordSubset[Key, Record]{isMember: isMember}
+	table.subsets = append(table.subsets, subset)
+	return subset
 }
 
 var deterministicEncoding = proto.MarshalOptions{Deterministic: true}
@@ -56,6 +73,9 @@ func (table *recordTable[Key, Record]) load(store kv.Reader) error {
 	table.byName = map[string]Record{}
 	table.byOwner = map[uint64][]Key{}
 	table.sizeByOwner = map[uint64]int{}
+	for _, subset := range table.subsets {
+		subset.byKey = map[Key]Record{}
+	}
 	return kv.ScanPrefix(store, []byte{byte(TagCore), table.keyType}, func(key, value []byte) error {
 		var record Record
 		record = record.ProtoReflect().New().Interface().(Record)
@@ -76,6 +96,13 @@ func (table *recordTable[Key, Record]) indexRecord(record Record) {
 	table.addSize(key, -1)
 	table.byKey[key] = record
 	table.addSize(key, 1)
+	for _, subset := range table.subsets {
+		if subset.isMember(record) {
+			subset.byKey[key] = record
+		} else {
+			delete(subset.byKey, key)
+		}
+	}
 	if table.getName != nil {
 		table.byName[table.getName(record)] = record
 	}
@@ -115,6 +142,9 @@ func (table *recordTable[Key, Record]) remove(store kv.Transaction, record Recor
 	defer table.mutex.Unlock()
 	table.addSize(key, -1)
 	delete(table.byKey, key)
+	for _, subset := range table.subsets {
+		delete(subset.byKey, key)
+	}
 	if table.getName != nil {
 		delete(table.byName, table.getName(record))
 	}
@@ -152,6 +182,14 @@ func (table *recordTable[Key, Record]) listMatching(isMatch func(Record) bool) [
 			records = append(records, record)
 		}
 	}
+	table.mutex.RUnlock()
+	return table.sortByKey(records)
+}
+
+// listSubset returns the records of subset in key order.
+func (table *recordTable[Key, Record]) listSubset(subset *recordSubset[Key, Record]) []Record {
+	table.mutex.RLock()
+	records := slices.Collect(maps.Values(subset.byKey))
 	table.mutex.RUnlock()
 	return table.sortByKey(records)
 }

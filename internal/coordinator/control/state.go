@@ -57,6 +57,10 @@ type State struct {
 	appliedIndex  broadcast[uint64]
 	recoveryEpoch atomic.Uint64
 
+	// These subsets of buckets are listed every second.
+	bucketsInDeletion, bucketsWithPendingConfiguration *recordSubset[uint64, *controlpb.Bucket]
+	bucketsWithPendingLock, bucketsWithLifecycle       *recordSubset[uint64, *controlpb.Bucket]
+
 	// loadMutex is held during Load, and guards loadCount.
 	loadMutex sync.Mutex
 	loadCount uint64
@@ -86,6 +90,10 @@ func NewState() *State {
 	state.buckets.getName = (*controlpb.Bucket).GetName
 	state.buckets.getOwner = (*controlpb.Bucket).GetAccountId
 	state.buckets.getSize = func(bucket *controlpb.Bucket) int { return proto.Size(bucket.Properties) }
+	state.bucketsInDeletion = state.buckets.addSubset(isInDeletion)
+	state.bucketsWithPendingConfiguration = state.buckets.addSubset((*controlpb.Bucket).GetIsConfigurationPending)
+	state.bucketsWithPendingLock = state.buckets.addSubset(func(bucket *controlpb.Bucket) bool { return bucket.PendingLockRevision > 0 })
+	state.bucketsWithLifecycle = state.buckets.addSubset(hasLifecycleRules)
 	state.overrides.keyType = 's'
 	state.overrides.getKey = (*controlpb.SettingOverride).GetName
 	state.storeCounters.keyType = 'o'
