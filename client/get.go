@@ -107,7 +107,7 @@ func (client *Client) openReader(
 	if err := reader.open(ctx, client, bucket, target, response); err != nil {
 		return nil, err
 	}
-	client.shared.customerLoad.RecordTransfer(nodeload.Read, reader.Length, time.Since(startedAt))
+	client.shared.recordTransfer(ctx, nodeload.Read, reader.Length, time.Since(startedAt))
 	return reader, nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/requesttrace"
+	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
 )
 
@@ -73,6 +74,7 @@ func repeatWithinRateLimit[Response any](
 		admission.MarkAdmitted(ctx)
 		return response, err
 	}
+	admission.MarkRefused(ctx)
 	caller := client
 	if admission.IsAdmitted(ctx) {
 		caller = client.withHeader(admission.ContinuationHeader, string(admission.GetPhase(ctx)))
@@ -99,6 +101,15 @@ func repeatWithinRateLimit[Response any](
 		if interruption := pauseForRateLimit(ctx); interruption != nil {
 			return response, fmt.Errorf("%w; last attempt: %w", interruption, err)
 		}
+	}
+}
+
+// recordTransfer omits the latency of an operation that has waited for its rate limit, which would slow down repair.
+func (shared *sharedState) recordTransfer(ctx context.Context, direction nodeload.Direction, size int64, latency time.Duration) {
+	if admission.WasRefused(ctx) {
+		shared.customerLoad.RecordLoad(direction, size)
+	} else {
+		shared.customerLoad.RecordTransfer(direction, size, latency)
 	}
 }
 

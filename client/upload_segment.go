@@ -98,7 +98,7 @@ func (upload *upload) storeWithOneTicket(
 	}
 	if err == nil {
 		upload.recordPieceCount(int(pieceCount))
-		upload.client.shared.customerLoad.RecordTransfer(nodeload.Write, size, time.Since(startedAt))
+		upload.client.shared.recordTransfer(upload.ctx, nodeload.Write, size, time.Since(startedAt))
 	}
 	return rejected, err
 }

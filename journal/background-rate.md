@@ -186,7 +186,7 @@ with 128 shards. A new shard leader leases nothing for 400 ms, in which the work
 
 - The baseline's median only rises during a long repair, up to the day's highest latency. It falls again once repair pauses.
 - Customers with only large objects set the start and the minimum, but never lower the rate. The nodes' pacing protects their links.
-- One customer can keep making more transfers slow, for example by exceeding its rate limit. Only the minimum is then guaranteed.
+- One customer can keep making more transfers slow, and only the minimum is then guaranteed. Waits for its rate limit [do not count](bugs/K52-rate-limit-slows-repair.md).
 - The estimate counts 80 calls for each upload, also when uploads share them.
 
 ## Large segments without customers

@@ -1,6 +1,6 @@
 # staging-1: concurrent uploads time out after their last byte on a slow uplink
 
-**Open.** A model that tested the product found it. It needs no fault, costs only availability, and is also in 7556186.
+**Partly fixed.** A model that tested the product found it. It needs no fault, costs only availability, and is also in 7556186.
 
 **How it shows.** A gateway with 1 GiB and an uplink of 100 Mbit/s received three PutObject calls of 190 to 200 MiB from one account,
 each sent at 20 MiB/s. boto3, without retries, sent a whole body and then had no response within its read timeout of 60 s.
@@ -11,11 +11,17 @@ stall of 46 s, and two throttled ones with 48 s. After an outage, an unthrottled
 **Cause**, from the code. A segment that takes longer than `maxFillTime` to fill goes to its temporary file without queueing for memory.
 For the last segment, the waits for memory and for the uplink and the transfer then all follow the last byte of the body.
 
-**No fix was attempted.** A slow segment would have to queue for memory while it fills. If it blocks its body for that, it also blocks a
-producer that feeds several uploads ([client-5](client-5-uploads-deadlock-without-tmpdir.md)). If it keeps the memory, a slow sender
-delays other uploads. Two earlier changes of this code caused regressions: [budgets-1](budgets-1-outage-spills-whole-upload.md) and spills-1.
+**Fix.** A slow segment queues for memory once its rest would arrive within 1.3 s. It then keeps that memory for 2 s, like a fast one, and asks only once.
 
-**Workaround.** Run fewer large uploads at once. A longer read timeout should also avoid it, which was not measured.
+**Tests.** `TestSlowBodyWaitsForMemoryBeforeItsLastByte` fails without the fix. `TestSlowBodyThatStallsBeforeItsLastByteReturnsItsMemory` covers the bound.
 
-**Test.** `TestSlowBodyWaitsForMemoryBeforeItsLastByte` is expected to fail. It shows the order of the waits in virtual time, not the
-timeout: while the memory is occupied for 30 s, a slow segment waits for 26.8 s after its last byte, and a fast one not at all.
+The table has the seconds from each upload's last byte to its response, on separate processes.
+
+| The gateway's memory | Before | After |
+|---|---|---|
+| 1 GiB | BEFORE | AFTER |
+| The default of a large machine, one run | 93, 109, 113 | 102, 113, 116 |
+
+**Open.** With more memory, the gateway takes all bodies at once, and admits two minutes of its uplink. More uploads also lengthen the queue for memory. A fix needs a
+backlog of under 30 s, a fair queue for it and bodies that wait for that queue. It was not built: the estimate of the uplink counts 35 s for a segment on slow nodes, so such
+uploads would run one at a time. `TestAdmittedUploadsNeedUnderAMinuteOfTheUplink` is expected to fail.

@@ -42,12 +42,14 @@ func GetPhase(ctx context.Context) Phase {
 
 type operationKey struct{}
 
+type operation struct{ isAdmitted, wasRefused atomic.Bool }
+
 // WithOperation returns a context whose calls form one operation, unless those of ctx already do.
 func WithOperation(ctx context.Context) context.Context {
 	if ctx.Value(operationKey{}) != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, operationKey{}, new(atomic.Bool))
+	return context.WithValue(ctx, operationKey{}, new(operation))
 }
 
 // WithAdmittedOperation is WithOperation for calls that all wait for the limit.
@@ -59,15 +61,28 @@ func WithAdmittedOperation(ctx context.Context) context.Context {
 
 // MarkAdmitted records that a call of the operation of ctx, if it has one, has passed the limit.
 func MarkAdmitted(ctx context.Context) {
-	if isAdmitted, found := ctx.Value(operationKey{}).(*atomic.Bool); found {
-		isAdmitted.Store(true)
+	if state, found := ctx.Value(operationKey{}).(*operation); found {
+		state.isAdmitted.Store(true)
 	}
 }
 
 // IsAdmitted reports whether MarkAdmitted has been called for the operation of ctx.
 func IsAdmitted(ctx context.Context) bool {
-	isAdmitted, found := ctx.Value(operationKey{}).(*atomic.Bool)
-	return found && isAdmitted.Load()
+	state, found := ctx.Value(operationKey{}).(*operation)
+	return found && state.isAdmitted.Load()
+}
+
+// MarkRefused records that the limit has refused a call of the operation of ctx, if it has one.
+func MarkRefused(ctx context.Context) {
+	if state, found := ctx.Value(operationKey{}).(*operation); found {
+		state.wasRefused.Store(true)
+	}
+}
+
+// WasRefused reports whether MarkRefused has been called for the operation of ctx.
+func WasRefused(ctx context.Context) bool {
+	state, found := ctx.Value(operationKey{}).(*operation)
+	return found && state.wasRefused.Load()
 }
 
 type retryKey struct{}

@@ -44,17 +44,24 @@ type Meter struct {
 	lateRemainder float64
 }
 
-// RecordTransfer adds a customer's successful download, or one segment of an upload, of size plaintext bytes. latency
-// includes the calls to the coordinators, and no time of the customer's own link. A download's ends with its first bytes.
-func (meter *Meter) RecordTransfer(direction nodeload.Direction, size int64, latency time.Duration) {
+// RecordLoad is RecordTransfer for a transfer whose latency says nothing about the cluster.
+func (meter *Meter) RecordLoad(direction nodeload.Direction, size int64) {
 	// A download may end early, so its first segment stands for it.
 	pieceLength := min(size, ids.MaxSegmentSize) / ids.RequiredPieces
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	meter.cost += time.Duration(callCounts[direction]) * nodeload.GetCallCost(direction, 1, pieceLength)
+}
+
+// RecordTransfer adds a customer's successful download, or one segment of an upload, of size plaintext bytes. latency
+// includes the calls to the coordinators, and no time of the customer's own link. A download's ends with its first bytes.
+func (meter *Meter) RecordTransfer(direction nodeload.Direction, size int64, latency time.Duration) {
+	meter.RecordLoad(direction, size)
 	if size == 0 || size > maxSampledSize {
 		return
 	}
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
 	baseline := &meter.baselines[direction]
 	if baseline.slowLatency != 0 {
 		meter.sampleCount++
