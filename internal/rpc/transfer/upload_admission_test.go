@@ -2,10 +2,12 @@ package transfer_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 )
 
@@ -50,5 +52,26 @@ func TestTinyUploadsAreLimitedUntilTheUplinkIsKnownToBeFast(t *testing.T) {
 		if count := countAdmittedUploads(t, scheduler, false); count != 256 {
 			t.Errorf("after fast puts, the client admitted %d uploads, expected 256", count)
 		}
+	})
+}
+
+// The last segment of an upload ends with the others that share the uplink, and an S3 client waits 60 s for that.
+func TestAdmittedUploadsNeedUnderAMinuteOfTheUplink(t *testing.T) {
+	// A new scheduler expects an uplink of 2 Mbit/s.
+	const encodedSize, maxSize = 4 << 20, 60 * 2_000_000 / 8
+	bug := testcheck.KnownBug{Name: "staging-1", ExpectedError: errors.New("over a minute of the uplink is admitted")}
+	runWithFleet(t, 1, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		scheduler := cluster.newScheduler(nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		testcheck.ExpectFailure(t, bug, func() error {
+			for admittedSize := 0; ctx.Err() == nil; admittedSize += encodedSize {
+				if admittedSize > maxSize {
+					return bug.ExpectedError
+				}
+				_, _ = scheduler.AdmitUpload(ctx, encodedSize) // The loop checks ctx.
+			}
+			return nil
+		})
 	})
 }
