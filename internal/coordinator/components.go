@@ -218,6 +218,7 @@ func setNodeHooks(
 	hooks.GetFilterGeneration = machines.garbage.GetFilterGeneration
 	hooks.HasUnexpiredAbsence = auditService.HasUnexpiredAbsence
 	hooks.MarkPiecesLost = auditService.ReportDamagedPieces
+	hooks.GetSlotDigest = auditService.GetSlotDigest
 	hooks.StatusProviders = append(hooks.StatusProviders,
 		func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error {
 			auditService.FillNodeStatus(alias, status)

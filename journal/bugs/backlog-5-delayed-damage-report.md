@@ -5,6 +5,9 @@ repair rewrote the piece on that node. The report then caused a second repair. T
 
 **Cause.** A report names no generation, so `findReportedPieces` takes the one at its arrival.
 
-**Open.** `TestDelayedScrubReportDoesNotMarkARewrittenPiece` is an expected failure. No fix was tried. The node does not know the generation
-of a piece, and a slot has no time of its replacement. A fix needs a second exchange: the coordinator returns the generations, and the node
-reads the pieces again and confirms them. Reading them after the connection is established would only shorten the interval.
+**Fix.** The node first asks for a digest of the pieces' generations, reads the pieces again, and then reports them with that digest. The leader refuses the report
+if a generation has changed. Reading them after the connection is established would only have shortened the interval.
+
+**Test.** `TestDelayedScrubReportDoesNotMarkARewrittenPiece`.
+
+**Cost.** A further call and a further read of the damaged pieces for each report. Nodes of v0.4.0 send no digest.

@@ -1224,9 +1224,11 @@ func (x *MarkPiecesResponse) GetDeletedSegments() [][]byte {
 }
 
 type ReportDamageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Alias         uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
-	Pieces        []*Piece               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Alias  uint32                 `protobuf:"varint,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	Pieces []*Piece               `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// That of the node's request.
+	SlotDigest    []byte `protobuf:"bytes,3,opt,name=slot_digest,json=slotDigest,proto3" json:"slot_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1273,13 @@ func (x *ReportDamageRequest) GetAlias() uint32 {
 func (x *ReportDamageRequest) GetPieces() []*Piece {
 	if x != nil {
 		return x.Pieces
+	}
+	return nil
+}
+
+func (x *ReportDamageRequest) GetSlotDigest() []byte {
+	if x != nil {
+		return x.SlotDigest
 	}
 	return nil
 }
@@ -1955,10 +1964,12 @@ const file_auditpb_services_proto_rawDesc = "" +
 	"\brestored\x18\x03 \x03(\v2\x17.nimbara.audit.v1.PieceR\brestored\x123\n" +
 	"\x15inconsistent_segments\x18\x04 \x03(\fR\x14inconsistentSegments\"?\n" +
 	"\x12MarkPiecesResponse\x12)\n" +
-	"\x10deleted_segments\x18\x01 \x03(\fR\x0fdeletedSegments\"\\\n" +
+	"\x10deleted_segments\x18\x01 \x03(\fR\x0fdeletedSegments\"}\n" +
 	"\x13ReportDamageRequest\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12/\n" +
-	"\x06pieces\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\"\x16\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x17.nimbara.audit.v1.PieceR\x06pieces\x12\x1f\n" +
+	"\vslot_digest\x18\x03 \x01(\fR\n" +
+	"slotDigest\"\x16\n" +
 	"\x14ReportDamageResponse\"\x17\n" +
 	"\x15GetAuditStatusRequest\"\x98\x05\n" +
 	"\vAuditStatus\x12!\n" +

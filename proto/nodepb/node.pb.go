@@ -1323,7 +1323,10 @@ func (x *Notice) GetAction() string {
 type ReportDamagedPiecesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 concatenated entries of 17 bytes: segment ID, piece number.
-	PieceIds      []byte `protobuf:"bytes,1,opt,name=piece_ids,json=pieceIds,proto3" json:"piece_ids,omitempty"`
+	PieceIds []byte `protobuf:"bytes,1,opt,name=piece_ids,json=pieceIds,proto3" json:"piece_ids,omitempty"`
+	// The result of GetSlotDigest for piece_ids, after which the node has found all of them damaged. The report is
+	// refused if a repair has replaced one since. Nodes of v0.4.0 or earlier omit it.
+	SlotDigest    []byte `protobuf:"bytes,2,opt,name=slot_digest,json=slotDigest,proto3" json:"slot_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1368,13 @@ func (x *ReportDamagedPiecesRequest) GetPieceIds() []byte {
 	return nil
 }
 
+func (x *ReportDamagedPiecesRequest) GetSlotDigest() []byte {
+	if x != nil {
+		return x.SlotDigest
+	}
+	return nil
+}
+
 type ReportDamagedPiecesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1401,6 +1411,50 @@ func (*ReportDamagedPiecesResponse) Descriptor() ([]byte, []int) {
 	return file_nodepb_node_proto_rawDescGZIP(), []int{16}
 }
 
+type GetSlotDigestResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SlotDigest    []byte                 `protobuf:"bytes,1,opt,name=slot_digest,json=slotDigest,proto3" json:"slot_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSlotDigestResponse) Reset() {
+	*x = GetSlotDigestResponse{}
+	mi := &file_nodepb_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSlotDigestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSlotDigestResponse) ProtoMessage() {}
+
+func (x *GetSlotDigestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nodepb_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSlotDigestResponse.ProtoReflect.Descriptor instead.
+func (*GetSlotDigestResponse) Descriptor() ([]byte, []int) {
+	return file_nodepb_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetSlotDigestResponse) GetSlotDigest() []byte {
+	if x != nil {
+		return x.SlotDigest
+	}
+	return nil
+}
+
 type FindMissingPiecesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1414,7 +1468,7 @@ type FindMissingPiecesRequest struct {
 
 func (x *FindMissingPiecesRequest) Reset() {
 	*x = FindMissingPiecesRequest{}
-	mi := &file_nodepb_node_proto_msgTypes[17]
+	mi := &file_nodepb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1480,7 @@ func (x *FindMissingPiecesRequest) String() string {
 func (*FindMissingPiecesRequest) ProtoMessage() {}
 
 func (x *FindMissingPiecesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[17]
+	mi := &file_nodepb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1493,7 @@ func (x *FindMissingPiecesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMissingPiecesRequest.ProtoReflect.Descriptor instead.
 func (*FindMissingPiecesRequest) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{17}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindMissingPiecesRequest) GetShard() uint32 {
@@ -1483,7 +1537,7 @@ type FindMissingPiecesResponse struct {
 
 func (x *FindMissingPiecesResponse) Reset() {
 	*x = FindMissingPiecesResponse{}
-	mi := &file_nodepb_node_proto_msgTypes[18]
+	mi := &file_nodepb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1549,7 @@ func (x *FindMissingPiecesResponse) String() string {
 func (*FindMissingPiecesResponse) ProtoMessage() {}
 
 func (x *FindMissingPiecesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nodepb_node_proto_msgTypes[18]
+	mi := &file_nodepb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1562,7 @@ func (x *FindMissingPiecesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMissingPiecesResponse.ProtoReflect.Descriptor instead.
 func (*FindMissingPiecesResponse) Descriptor() ([]byte, []int) {
-	return file_nodepb_node_proto_rawDescGZIP(), []int{18}
+	return file_nodepb_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindMissingPiecesResponse) GetIsComplete() bool {
@@ -1654,10 +1708,15 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\ameaning\x18\x03 \x01(\tR\ameaning\x12\x16\n" +
-	"\x06action\x18\x04 \x01(\tR\x06action\"9\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\"Z\n" +
 	"\x1aReportDamagedPiecesRequest\x12\x1b\n" +
-	"\tpiece_ids\x18\x01 \x01(\fR\bpieceIds\"\x1d\n" +
-	"\x1bReportDamagedPiecesResponse\"w\n" +
+	"\tpiece_ids\x18\x01 \x01(\fR\bpieceIds\x12\x1f\n" +
+	"\vslot_digest\x18\x02 \x01(\fR\n" +
+	"slotDigest\"\x1d\n" +
+	"\x1bReportDamagedPiecesResponse\"8\n" +
+	"\x15GetSlotDigestResponse\x12\x1f\n" +
+	"\vslot_digest\x18\x01 \x01(\fR\n" +
+	"slotDigest\"w\n" +
 	"\x18FindMissingPiecesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12\x1d\n" +
@@ -1669,12 +1728,13 @@ const file_nodepb_node_proto_rawDesc = "" +
 	"isComplete\x12\x1b\n" +
 	"\tpiece_ids\x18\x02 \x01(\fR\bpieceIds\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount2\xb2\x04\n" +
+	"shardCount2\x98\x05\n" +
 	"\vNodeService\x12C\n" +
 	"\x04Join\x12\x1c.nimbara.node.v1.JoinRequest\x1a\x1d.nimbara.node.v1.JoinResponse\x12R\n" +
 	"\tHeartbeat\x12!.nimbara.node.v1.HeartbeatRequest\x1a\".nimbara.node.v1.HeartbeatResponse\x12X\n" +
 	"\vRequestExit\x12#.nimbara.node.v1.RequestExitRequest\x1a$.nimbara.node.v1.RequestExitResponse\x12R\n" +
-	"\tGetStatus\x12!.nimbara.node.v1.GetStatusRequest\x1a\".nimbara.node.v1.GetStatusResponse\x12p\n" +
+	"\tGetStatus\x12!.nimbara.node.v1.GetStatusRequest\x1a\".nimbara.node.v1.GetStatusResponse\x12d\n" +
+	"\rGetSlotDigest\x12+.nimbara.node.v1.ReportDamagedPiecesRequest\x1a&.nimbara.node.v1.GetSlotDigestResponse\x12p\n" +
 	"\x13ReportDamagedPieces\x12+.nimbara.node.v1.ReportDamagedPiecesRequest\x1a,.nimbara.node.v1.ReportDamagedPiecesResponse\x12j\n" +
 	"\x11FindMissingPieces\x12).nimbara.node.v1.FindMissingPiecesRequest\x1a*.nimbara.node.v1.FindMissingPiecesResponseB)Z'github.com/nimbara/nimbara/proto/nodepbb\x06proto3"
 
@@ -1690,7 +1750,7 @@ func file_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_nodepb_node_proto_rawDescData
 }
 
-var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_nodepb_node_proto_goTypes = []any{
 	(*JoinRequest)(nil),                 // 0: nimbara.node.v1.JoinRequest
 	(*JoinResponse)(nil),                // 1: nimbara.node.v1.JoinResponse
@@ -1709,8 +1769,9 @@ var file_nodepb_node_proto_goTypes = []any{
 	(*Notice)(nil),                      // 14: nimbara.node.v1.Notice
 	(*ReportDamagedPiecesRequest)(nil),  // 15: nimbara.node.v1.ReportDamagedPiecesRequest
 	(*ReportDamagedPiecesResponse)(nil), // 16: nimbara.node.v1.ReportDamagedPiecesResponse
-	(*FindMissingPiecesRequest)(nil),    // 17: nimbara.node.v1.FindMissingPiecesRequest
-	(*FindMissingPiecesResponse)(nil),   // 18: nimbara.node.v1.FindMissingPiecesResponse
+	(*GetSlotDigestResponse)(nil),       // 17: nimbara.node.v1.GetSlotDigestResponse
+	(*FindMissingPiecesRequest)(nil),    // 18: nimbara.node.v1.FindMissingPiecesRequest
+	(*FindMissingPiecesResponse)(nil),   // 19: nimbara.node.v1.FindMissingPiecesResponse
 }
 var file_nodepb_node_proto_depIdxs = []int32{
 	3,  // 0: nimbara.node.v1.HeartbeatRequest.store_counter:type_name -> nimbara.node.v1.StoreCounter
@@ -1725,16 +1786,18 @@ var file_nodepb_node_proto_depIdxs = []int32{
 	2,  // 9: nimbara.node.v1.NodeService.Heartbeat:input_type -> nimbara.node.v1.HeartbeatRequest
 	6,  // 10: nimbara.node.v1.NodeService.RequestExit:input_type -> nimbara.node.v1.RequestExitRequest
 	8,  // 11: nimbara.node.v1.NodeService.GetStatus:input_type -> nimbara.node.v1.GetStatusRequest
-	15, // 12: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
-	17, // 13: nimbara.node.v1.NodeService.FindMissingPieces:input_type -> nimbara.node.v1.FindMissingPiecesRequest
-	1,  // 14: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
-	5,  // 15: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
-	7,  // 16: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
-	13, // 17: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
-	16, // 18: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
-	18, // 19: nimbara.node.v1.NodeService.FindMissingPieces:output_type -> nimbara.node.v1.FindMissingPiecesResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
+	15, // 12: nimbara.node.v1.NodeService.GetSlotDigest:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
+	15, // 13: nimbara.node.v1.NodeService.ReportDamagedPieces:input_type -> nimbara.node.v1.ReportDamagedPiecesRequest
+	18, // 14: nimbara.node.v1.NodeService.FindMissingPieces:input_type -> nimbara.node.v1.FindMissingPiecesRequest
+	1,  // 15: nimbara.node.v1.NodeService.Join:output_type -> nimbara.node.v1.JoinResponse
+	5,  // 16: nimbara.node.v1.NodeService.Heartbeat:output_type -> nimbara.node.v1.HeartbeatResponse
+	7,  // 17: nimbara.node.v1.NodeService.RequestExit:output_type -> nimbara.node.v1.RequestExitResponse
+	13, // 18: nimbara.node.v1.NodeService.GetStatus:output_type -> nimbara.node.v1.GetStatusResponse
+	17, // 19: nimbara.node.v1.NodeService.GetSlotDigest:output_type -> nimbara.node.v1.GetSlotDigestResponse
+	16, // 20: nimbara.node.v1.NodeService.ReportDamagedPieces:output_type -> nimbara.node.v1.ReportDamagedPiecesResponse
+	19, // 21: nimbara.node.v1.NodeService.FindMissingPieces:output_type -> nimbara.node.v1.FindMissingPiecesResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1751,7 +1814,7 @@ func file_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nodepb_node_proto_rawDesc), len(file_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

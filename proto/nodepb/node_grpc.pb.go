@@ -23,6 +23,7 @@ const (
 	NodeService_Heartbeat_FullMethodName           = "/nimbara.node.v1.NodeService/Heartbeat"
 	NodeService_RequestExit_FullMethodName         = "/nimbara.node.v1.NodeService/RequestExit"
 	NodeService_GetStatus_FullMethodName           = "/nimbara.node.v1.NodeService/GetStatus"
+	NodeService_GetSlotDigest_FullMethodName       = "/nimbara.node.v1.NodeService/GetSlotDigest"
 	NodeService_ReportDamagedPieces_FullMethodName = "/nimbara.node.v1.NodeService/ReportDamagedPieces"
 	NodeService_FindMissingPieces_FullMethodName   = "/nimbara.node.v1.NodeService/FindMissingPieces"
 )
@@ -56,6 +57,8 @@ type NodeServiceClient interface {
 	RequestExit(ctx context.Context, in *RequestExitRequest, opts ...grpc.CallOption) (*RequestExitResponse, error)
 	// GetStatus returns the network's record of the node.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
+	// GetSlotDigest identifies the generations in which the caller holds pieces. It ignores slot_digest.
+	GetSlotDigest(ctx context.Context, in *ReportDamagedPiecesRequest, opts ...grpc.CallOption) (*GetSlotDigestResponse, error)
 	// ReportDamagedPieces has pieces marked lost and repaired without a penalty.
 	ReportDamagedPieces(ctx context.Context, in *ReportDamagedPiecesRequest, opts ...grpc.CallOption) (*ReportDamagedPiecesResponse, error)
 	// FindMissingPieces has the next scan of a shard compare its records with the node's pieces.
@@ -111,6 +114,16 @@ func (c *nodeServiceClient) GetStatus(ctx context.Context, in *GetStatusRequest,
 	return out, nil
 }
 
+func (c *nodeServiceClient) GetSlotDigest(ctx context.Context, in *ReportDamagedPiecesRequest, opts ...grpc.CallOption) (*GetSlotDigestResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSlotDigestResponse)
+	err := c.cc.Invoke(ctx, NodeService_GetSlotDigest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeServiceClient) ReportDamagedPieces(ctx context.Context, in *ReportDamagedPiecesRequest, opts ...grpc.CallOption) (*ReportDamagedPiecesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReportDamagedPiecesResponse)
@@ -160,6 +173,8 @@ type NodeServiceServer interface {
 	RequestExit(context.Context, *RequestExitRequest) (*RequestExitResponse, error)
 	// GetStatus returns the network's record of the node.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// GetSlotDigest identifies the generations in which the caller holds pieces. It ignores slot_digest.
+	GetSlotDigest(context.Context, *ReportDamagedPiecesRequest) (*GetSlotDigestResponse, error)
 	// ReportDamagedPieces has pieces marked lost and repaired without a penalty.
 	ReportDamagedPieces(context.Context, *ReportDamagedPiecesRequest) (*ReportDamagedPiecesResponse, error)
 	// FindMissingPieces has the next scan of a shard compare its records with the node's pieces.
@@ -186,6 +201,9 @@ func (UnimplementedNodeServiceServer) RequestExit(context.Context, *RequestExitR
 }
 func (UnimplementedNodeServiceServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedNodeServiceServer) GetSlotDigest(context.Context, *ReportDamagedPiecesRequest) (*GetSlotDigestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSlotDigest not implemented")
 }
 func (UnimplementedNodeServiceServer) ReportDamagedPieces(context.Context, *ReportDamagedPiecesRequest) (*ReportDamagedPiecesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDamagedPieces not implemented")
@@ -286,6 +304,24 @@ func _NodeService_GetStatus_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_GetSlotDigest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportDamagedPiecesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).GetSlotDigest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_GetSlotDigest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).GetSlotDigest(ctx, req.(*ReportDamagedPiecesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _NodeService_ReportDamagedPieces_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReportDamagedPiecesRequest)
 	if err := dec(in); err != nil {
@@ -344,6 +380,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _NodeService_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetSlotDigest",
+			Handler:    _NodeService_GetSlotDigest_Handler,
 		},
 		{
 			MethodName: "ReportDamagedPieces",

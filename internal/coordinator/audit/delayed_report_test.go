@@ -5,20 +5,27 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
+	"github.com/nimbara/nimbara/proto/auditpb"
 )
 
 func TestDelayedScrubReportDoesNotMarkARewrittenPiece(t *testing.T) {
 	h := newHarness(t, 20)
-	bug := testcheck.KnownBug{Name: "backlog-5", ExpectedError: errors.New("the rewritten piece is marked lost")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		_, held := h.listPieces(subject)
-		h.replaceSlot(held[0])
-		if err := h.reportDamage(held[:1]); err != nil {
-			return err
+	_, held := h.listPieces(subject)
+	for _, step := range []struct {
+		isRewritten       bool
+		expectedError     error
+		expectedLostCount int
+	}{{true, controlerror.ErrConflict, 0}, {false, nil, 2}} {
+		slotDigest, err := h.service.GetSlotDigest(t.Context(), subject, held[:2])
+		testcheck.RequireNoError(t, err)
+		if step.isRewritten {
+			h.replaceSlot(held[0])
 		}
-		if lost, _ := h.listPieces(subject); len(lost) > 0 {
-			return bug.ExpectedError
+		request := &auditpb.ReportDamageRequest{Alias: uint32(subject), Pieces: convertPieces(subject, held[:2]), SlotDigest: slotDigest}
+		_, err = h.service.ReportDamage(t.Context(), request)
+		if lost, _ := h.listPieces(subject); len(lost) != step.expectedLostCount || !errors.Is(err, step.expectedError) {
+			t.Errorf("%d pieces are lost after the error %v, expected %+v", len(lost), err, step)
 		}
-		return nil
-	})
+	}
 }

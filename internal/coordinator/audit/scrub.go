@@ -1,14 +1,19 @@
 package audit
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/rpc/piecelist"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/proto/auditpb"
 )
@@ -24,16 +29,40 @@ const (
 // a penalty. It works on any coordinator, and is idempotent. It returns
 // rpcerror.ErrResourceExhausted if reputation.Record.AcceptScrubReports defers some
 // of them; random challenges then measure the node's loss.
-func (service *Service) ReportDamagedPieces(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error {
-	request := &auditpb.ReportDamageRequest{Alias: uint32(alias)}
-	for _, piece := range pieces {
-		request.Pieces = append(request.Pieces, auditpb.NewPiece(alias, piece, 0))
-	}
+func (service *Service) ReportDamagedPieces(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID, slotDigest []byte) error {
+	request := &auditpb.ReportDamageRequest{Alias: uint32(alias), Pieces: convertPieces(alias, pieces), SlotDigest: slotDigest}
 	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 	defer cancel()
 	_, err := router.CallMethod(ctx, service.config.Router, ids.ControlGroup, auditpb.NewAuditScrubClient,
 		auditpb.AuditScrubClient.ReportDamage, request)
 	return err
+}
+
+// GetSlotDigest implements nodepb.NodeServiceServer.GetSlotDigest, on any coordinator.
+func (service *Service) GetSlotDigest(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
+	defer cancel()
+	listed, err := service.findListedPieces(ctx, alias, convertPieces(alias, pieces))
+	return computeSlotDigest(listed), err
+}
+
+func convertPieces(alias ids.NodeAlias, pieces []ids.PieceID) (converted []*auditpb.Piece) {
+	for _, piece := range pieces {
+		converted = append(converted, auditpb.NewPiece(alias, piece, 0))
+	}
+	return converted
+}
+
+// computeSlotDigest does not depend on the order of listed.
+func computeSlotDigest(listed []*auditpb.Stripe) []byte {
+	var entries [][]byte
+	for _, stripe := range listed {
+		challenge := stripe.GetChallenge(0, 0)
+		entries = append(entries, binary.BigEndian.AppendUint32(piecelist.AppendPieceID(nil, challenge.Piece), challenge.Generation))
+	}
+	slices.SortFunc(entries, bytes.Compare)
+	digest := sha256.Sum256(slices.Concat(entries...))
+	return digest[:]
 }
 
 // ReportDamage implements auditpb.AuditScrubServer.
@@ -45,7 +74,7 @@ func (service *Service) ReportDamage(
 		return nil, err
 	}
 	alias := ids.NodeAlias(request.Alias)
-	listed, err := service.findReportedPieces(ctx, alias, request.Pieces)
+	listed, err := service.findReportedPieces(ctx, alias, request.Pieces, request.SlotDigest)
 	if err != nil || len(listed) == 0 {
 		return &auditpb.ReportDamageResponse{}, err
 	}
@@ -83,11 +112,14 @@ func (service *Service) ReportDamage(
 // findReportedPieces calls waitForEarlierChallenges, and returns the pieces that are listed in one generation before
 // and after it. The others use no allowance. One that repair has stored on alias again meanwhile is intact.
 func (service *Service) findReportedPieces(
-	ctx context.Context, alias ids.NodeAlias, pieces []*auditpb.Piece,
+	ctx context.Context, alias ids.NodeAlias, pieces []*auditpb.Piece, slotDigest []byte,
 ) ([]*auditpb.Stripe, error) {
 	reported, err := service.findListedPieces(ctx, alias, pieces)
 	if err != nil {
 		return nil, err
+	}
+	if len(reported) > 0 && len(slotDigest) > 0 && !bytes.Equal(slotDigest, computeSlotDigest(reported)) {
+		return nil, fmt.Errorf("a slot has changed since node %d read its pieces: %w", alias, controlerror.ErrConflict)
 	}
 	generations := map[ids.PieceID]uint32{}
 	for _, stripe := range reported {

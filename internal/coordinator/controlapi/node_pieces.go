@@ -13,23 +13,43 @@ import (
 
 const maxDamagedPieces = 1024
 
-func (service *nodeService) ReportDamagedPieces(
+// parseDamageReport returns the caller and the pieces of request.
+func (service *nodeService) parseDamageReport(
 	ctx context.Context, request *nodepb.ReportDamagedPiecesRequest,
-) (*nodepb.ReportDamagedPiecesResponse, error) {
+) (ids.NodeAlias, []ids.PieceID, error) {
 	node, err := service.findCaller(ctx, &service.requestRates, nodeRequestLimit)
+	if err != nil {
+		return 0, nil, err
+	}
+	pieces, err := parsePieceIDs(request.PieceIds, service.config.Groups.GetShardCount())
+	return ids.NodeAlias(node.Alias), pieces, err
+}
+
+func (service *nodeService) GetSlotDigest(
+	ctx context.Context, request *nodepb.ReportDamagedPiecesRequest,
+) (*nodepb.GetSlotDigestResponse, error) {
+	alias, pieces, err := service.parseDamageReport(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := parsePieceIDs(request.PieceIds, service.config.Groups.GetShardCount())
+	if service.NodeHooks.GetSlotDigest == nil {
+		return service.UnimplementedNodeServiceServer.GetSlotDigest(ctx, request)
+	}
+	slotDigest, err := service.NodeHooks.GetSlotDigest(ctx, alias, pieces)
+	return &nodepb.GetSlotDigestResponse{SlotDigest: slotDigest}, err
+}
+
+func (service *nodeService) ReportDamagedPieces(
+	ctx context.Context, request *nodepb.ReportDamagedPiecesRequest,
+) (*nodepb.ReportDamagedPiecesResponse, error) {
+	alias, pieces, err := service.parseDamageReport(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if service.NodeHooks.MarkPiecesLost == nil {
 		return service.UnimplementedNodeServiceServer.ReportDamagedPieces(ctx, request)
 	}
-	return &nodepb.ReportDamagedPiecesResponse{}, service.NodeHooks.MarkPiecesLost(
-		ctx, ids.NodeAlias(node.Alias), pieces,
-	)
+	return &nodepb.ReportDamagedPiecesResponse{}, service.NodeHooks.MarkPiecesLost(ctx, alias, pieces, request.SlotDigest)
 }
 
 func (service *nodeService) FindMissingPieces(

@@ -165,7 +165,7 @@ func TestJoinNeedsTokenAndDialBack(t *testing.T) {
 func TestWatcherFollowsOutageRotationAndExit(t *testing.T) {
 	var damagedCount atomic.Int32
 	f := newFixture(t, controltest.Options{NodeHooks: controlapi.NodeHooks{
-		MarkPiecesLost: func(_ context.Context, _ ids.NodeAlias, pieces []ids.PieceID) error {
+		MarkPiecesLost: func(_ context.Context, _ ids.NodeAlias, pieces []ids.PieceID, _ []byte) error {
 			damagedCount.Add(int32(len(pieces)))
 			return nil
 		},

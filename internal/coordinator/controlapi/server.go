@@ -58,7 +58,9 @@ type NodeHooks struct {
 	// StatusProviders each add their fields to the reply of GetStatus.
 	StatusProviders []func(ctx context.Context, alias ids.NodeAlias, status *nodepb.GetStatusResponse) error
 	// MarkPiecesLost marks the slots of pieces lost where they name alias.
-	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) error
+	MarkPiecesLost func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID, slotDigest []byte) error
+	// GetSlotDigest returns the slotDigest of those slots.
+	GetSlotDigest func(ctx context.Context, alias ids.NodeAlias, pieces []ids.PieceID) ([]byte, error)
 	// FindMissingPieces calls the leader of request.Shard, which exists.
 	FindMissingPieces func(
 		ctx context.Context, alias ids.NodeAlias, request *nodepb.FindMissingPiecesRequest,

@@ -3,9 +3,13 @@ package storagenode
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -144,28 +148,13 @@ func (reporter *damageReporter) reportStep(ctx context.Context) {
 		return
 	}
 	batch := reporter.unreported[:min(len(reporter.unreported), maxReportedPieces)]
-	request := &nodepb.ReportDamagedPiecesRequest{}
-	for _, piece := range batch {
-		// A repair may have rewritten the piece since the scrub.
-		switch _, err := n.store.ReadPiece(piece); {
-		case piecestore.IsResourceShortage(err):
-			n.logger.Warn("cannot verify a piece before its report; retrying", "piece", piece, "error", err)
-			return
-		case err != nil:
-			request.PieceIds = piecelist.AppendPieceID(request.PieceIds, piece)
-		}
+	pieceIDs, err := n.listDamagedPieces(batch)
+	if err != nil {
+		n.logger.Warn("cannot verify a piece before its report; retrying", "error", err)
+		return
 	}
-	if len(request.PieceIds) > 0 {
-		err := n.callOnce(
-			ctx,
-			n.session.Load(),
-			reportTimeout,
-			func(ctx context.Context, service nodepb.NodeServiceClient) error {
-				_, err := service.ReportDamagedPieces(ctx, request)
-				return err
-			},
-		)
-		if err != nil {
+	if len(pieceIDs) > 0 {
+		if err := n.reportDamagedPieces(ctx, pieceIDs); err != nil {
 			n.logger.Warn("cannot report damaged pieces; retrying",
 				"piece_count", len(reporter.unreported), "error", err)
 			reporter.retrySteps = min(max(2*reporter.retrySteps, 1), maxReportRetrySteps)
@@ -175,4 +164,45 @@ func (reporter *damageReporter) reportStep(ctx context.Context) {
 	}
 	reporter.unreported = reporter.unreported[len(batch):]
 	reporter.retrySteps = 0
+}
+
+// listDamagedPieces returns the encoded IDs of those of pieces that no repair has rewritten.
+func (n *node) listDamagedPieces(pieces []ids.PieceID) (pieceIDs []byte, err error) {
+	for _, piece := range pieces {
+		switch _, err := n.store.ReadPiece(piece); {
+		case piecestore.IsResourceShortage(err):
+			return nil, fmt.Errorf("read piece %v: %w", piece, err)
+		case err != nil:
+			pieceIDs = piecelist.AppendPieceID(pieceIDs, piece)
+		}
+	}
+	return pieceIDs, nil
+}
+
+// reportDamagedPieces reads the pieces again after it has learned their generations. However long the report is then
+// delayed, it marks no piece that a repair has rewritten.
+func (n *node) reportDamagedPieces(ctx context.Context, pieceIDs []byte) error {
+	request := &nodepb.ReportDamagedPiecesRequest{PieceIds: pieceIDs}
+	err := n.callOnce(ctx, n.session.Load(), reportTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		response, err := service.GetSlotDigest(ctx, request)
+		request.SlotDigest = response.GetSlotDigest()
+		if status.Code(err) == codes.Unimplemented {
+			return nil // The coordinator runs v0.4.0.
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	remainingIDs, err := n.listDamagedPieces(piecelist.ParsePieceIDs(pieceIDs))
+	if err != nil || len(remainingIDs) == 0 {
+		return err
+	}
+	if len(remainingIDs) < len(pieceIDs) {
+		return n.reportDamagedPieces(ctx, remainingIDs)
+	}
+	return n.callOnce(ctx, n.session.Load(), reportTimeout, func(ctx context.Context, service nodepb.NodeServiceClient) error {
+		_, err := service.ReportDamagedPieces(ctx, request)
+		return err
+	})
 }

@@ -209,13 +209,20 @@ func (c *Coordinator) GetStatus(context.Context, *nodepb.GetStatusRequest) (repl
 	return reply, nil
 }
 
+// GetSlotDigest implements nodepb.NodeServiceServer. The digest is the pieces' IDs.
+func (c *Coordinator) GetSlotDigest(
+	_ context.Context, request *nodepb.ReportDamagedPiecesRequest,
+) (*nodepb.GetSlotDigestResponse, error) {
+	return &nodepb.GetSlotDigestResponse{SlotDigest: request.GetPieceIds()}, nil
+}
+
 // ReportDamagedPieces implements nodepb.NodeServiceServer.
 func (c *Coordinator) ReportDamagedPieces(
 	_ context.Context, request *nodepb.ReportDamagedPiecesRequest,
 ) (_ *nodepb.ReportDamagedPiecesResponse, err error) {
 	c.network.AccessState(func(state *State) {
 		state.ReportCount++
-		if err = state.ReportError; err == nil {
+		if err = state.ReportError; err == nil && bytes.Equal(request.GetSlotDigest(), request.GetPieceIds()) {
 			state.DamagedPieceIDs = append(state.DamagedPieceIDs, request.GetPieceIds()...)
 		}
 	})
