@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,11 @@ type Credentials struct {
 
 // String omits the secret key.
 func (credentials Credentials) String() string { return credentials.AccessKey }
+
+// GoString omits the secret key.
+func (credentials Credentials) GoString() string {
+	return fmt.Sprintf("client.Credentials{AccessKey: %q}", credentials.AccessKey)
+}
 
 // LogValue omits the secret key.
 func (credentials Credentials) LogValue() slog.Value { return slog.StringValue(credentials.AccessKey) }
@@ -133,6 +139,14 @@ type Client struct {
 	shared      *sharedState
 	credentials metadata.MD
 }
+
+// String omits the secret key.
+func (client *Client) String() string {
+	return fmt.Sprintf("client with the access key %q", strings.Join(client.credentials.Get(accessKeyHeader), ""))
+}
+
+// GoString omits the secret key.
+func (client *Client) GoString() string { return client.String() }
 
 // sharedState is common to a Client and those derived from it.
 type sharedState struct {

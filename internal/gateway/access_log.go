@@ -130,8 +130,8 @@ func (request *request) logDeletions(deletions []client.Deletion, results []clie
 		line := caller
 		name := objectName{bucket: request.target.bucket, key: deletions[index].Key}
 		line.addObject("", name, cmp.Or(deletions[index].VersionID, result.DeleteMarkerID))
-		if result.Err != nil {
-			line.addText("error_code", findS3Error(result.Err).BaseError().Code, maxLoggedTextSize)
+		if err := request.convertDeleteError(result.Err, deletions[index].Conditions); err != nil {
+			line.addText("error_code", findS3Error(err).BaseError().Code, maxLoggedTextSize)
 		}
 		request.filter.writeAccessLine("deletion", line)
 	}

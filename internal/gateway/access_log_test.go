@@ -4,6 +4,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,9 +12,26 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/metrics"
 
+	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/logwriter"
 	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
+
+func TestDeletionLineHasTheErrorOfTheResponse(t *testing.T) {
+	var output strings.Builder
+	stream, _ := net.Pipe()
+	var exchange fasthttp.RequestCtx
+	exchange.Init2(&clientConnection{Conn: stream}, nil, false)
+	filter := &requestFilter{credentials: &credentialCache{}, accessLog: slog.New(slog.NewTextHandler(&output, nil))}
+	request := &request{ctx: t.Context(), http: &exchange, filter: filter, body: &wireBody{}}
+	absent := client.DeletionResult{Err: client.ErrObjectNotFound}
+	request.logDeletions(
+		[]client.Deletion{{Key: "plain"}, {Key: "conditional", Conditions: client.Conditions{IfMatch: "etag"}}},
+		[]client.DeletionResult{absent, absent})
+	if lines := strings.Split(output.String(), "\n"); strings.Contains(lines[0], "error_code") || !strings.Contains(lines[1], "NoSuchKey") {
+		t.Errorf("the log is %q, expected an error only for the conditional deletion", lines)
+	}
+}
 
 // BenchmarkAccessLog measures the trace and the line of a small GET.
 func BenchmarkAccessLog(b *testing.B) {

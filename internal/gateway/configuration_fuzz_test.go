@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/versity/versitygw/auth"
 )
@@ -33,6 +34,19 @@ func TestAmbiguousLifecycleFiltersAreRefused(t *testing.T) {
 	} {
 		if rules, err := parseLifecycleDocument(newLifecycleDocument(elements)); err == nil {
 			t.Errorf("%q gave the rules %+v, expected an error", elements, rules)
+		}
+	}
+}
+
+func TestLifecycleDateMayOmitItsTime(t *testing.T) {
+	const format = "<L><Rule><Status>Enabled</Status><Filter/><Expiration><Date>%s</Date></Expiration></Rule></L>"
+	expected := time.Date(2040, time.January, 2, 0, 0, 0, 0, time.UTC)
+	for date, isValid := range map[string]bool{
+		"2040-01-02": true, "2040-01-02T00:00:00.000Z": true, "2040-01-02T01:00:00Z": false, "20400102": false, "": false,
+	} {
+		rules, err := parseLifecycleDocument([]byte(strings.Replace(format, "%s", date, 1)))
+		if (err == nil) != isValid || isValid && !rules[0].ExpirationDate.Equal(expected) {
+			t.Errorf("the date %q gave %+v and %v, expected validity %t", date, rules, err, isValid)
 		}
 	}
 }

@@ -116,6 +116,9 @@ func (request *request) convertError(err error) error {
 		return nil
 	}
 	converted := findS3Error(err)
+	if errors.Is(err, client.ErrPreconditionFailed) && converted.StatusCode() == http.StatusPreconditionFailed {
+		return request.nameFailedCondition(converted)
+	}
 	isDisconnected := errors.Is(context.Cause(request.ctx), errClientDisconnected)
 	if isDisconnected && converted.StatusCode() >= http.StatusInternalServerError {
 		return errClientDisconnected
@@ -124,6 +127,20 @@ func (request *request) convertError(err error) error {
 		request.failure = err
 	}
 	return converted
+}
+
+// nameFailedCondition adds the element by which clients recognize an existing key, if only one header can have failed.
+func (request *request) nameFailedCondition(refusal s3err.S3Error) s3err.S3Error {
+	hasIfMatch := request.getHeader("If-Match") != ""
+	hasIfNoneMatch := request.getHeader("If-None-Match") != ""
+	switch {
+	case hasIfMatch == hasIfNoneMatch, request.http.IsDelete():
+		return refusal
+	case hasIfMatch:
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
+	default:
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	}
 }
 
 func findS3Error(err error) s3err.S3Error {

@@ -55,9 +55,19 @@ type lifecycleConditions struct {
 
 type tagElement struct{ Key, Value *string }
 
+// lifecycleDate also accepts a day without a time, which s3cmd passes on as typed.
+type lifecycleDate struct{ time.Time }
+
+func (date *lifecycleDate) UnmarshalText(text []byte) (err error) {
+	if date.Time, err = time.Parse(time.DateOnly, string(text)); err == nil {
+		return nil
+	}
+	return date.Time.UnmarshalText(text)
+}
+
 type expirationAction struct {
 	Days                      *int32
-	Date                      *time.Time
+	Date                      *lifecycleDate
 	ExpiredObjectDeleteMarker *bool
 }
 
@@ -68,7 +78,7 @@ type abortAction struct{ DaysAfterInitiation *int32 }
 type transitionAction struct {
 	noncurrentAction
 	Days         *int32
-	Date         *time.Time
+	Date         *lifecycleDate
 	StorageClass *string
 }
 
@@ -138,8 +148,8 @@ func (element lifecycleRule) parseActions(rule *client.LifecycleRule) error {
 	noncurrent := getValue(element.NoncurrentVersionExpiration)
 	abort := getValue(element.AbortIncompleteMultipartUpload)
 	isInvalid := func(count *int32) bool { return count != nil && *count <= 0 }
-	isInvalidDate := func(date *time.Time) bool {
-		return date != nil && (date.IsZero() || !date.Truncate(24*time.Hour).Equal(*date))
+	isInvalidDate := func(date *lifecycleDate) bool {
+		return date != nil && (date.IsZero() || !date.Truncate(24*time.Hour).Equal(date.Time))
 	}
 	transitions := slices.Concat(element.Transitions, element.NoncurrentTransitions)
 	switch {
@@ -154,7 +164,7 @@ func (element lifecycleRule) parseActions(rule *client.LifecycleRule) error {
 		return newNotImplementedError("A transition to another storage class")
 	}
 	rule.ExpirationDays = uint32(getValue(expiration.Days))
-	rule.ExpirationDate = getValue(expiration.Date)
+	rule.ExpirationDate = getValue(expiration.Date).Time
 	rule.RemovesDeleteMarkers = expiration.ExpiredObjectDeleteMarker
 	// Terraform sends the default of this element beside an age or a date.
 	if (expiration.Days != nil || expiration.Date != nil) && !getValue(expiration.ExpiredObjectDeleteMarker) {
@@ -190,7 +200,7 @@ func formatLifecycleRule(rule client.LifecycleRule) lifecycleRule {
 	element := lifecycleRule{
 		ID: &rule.ID, Status: new(ruleEnabled),
 		Expiration: omitZero(expirationAction{
-			Days: omitZero(int32(rule.ExpirationDays)), Date: omitZero(rule.ExpirationDate),
+			Days: omitZero(int32(rule.ExpirationDays)), Date: omitZero(lifecycleDate{rule.ExpirationDate}),
 			ExpiredObjectDeleteMarker: rule.RemovesDeleteMarkers,
 		}),
 		NoncurrentVersionExpiration: omitZero(noncurrentAction{
