@@ -36,8 +36,6 @@ type stagedSegment struct {
 	minSpillSize int
 	// measuredFrom is the start of the segment, plus the time that it has waited for memory.
 	measuredFrom time.Time
-	// finalGrantAt is zero, or when a slow segment was granted memory for its last bytes. It keeps that for maxFillTime.
-	finalGrantAt time.Time
 
 	// Either buffer and reservation are set, or spill is.
 	buffer      *bufferpool.Buffer
@@ -108,13 +106,6 @@ func (staged *stagedSegment) appendData(ctx context.Context, data []byte) error 
 			return err
 		}
 	}
-	if staged.spill != nil && staged.finalGrantAt.IsZero() && staged.isAlmostFull() {
-		// A wait after the last byte would count toward the same timeout of an S3 client as the transfer of the pieces.
-		if err := staged.moveToMemory(ctx, staged.capacity); err != nil {
-			return err
-		}
-		staged.finalGrantAt = time.Now()
-	}
 	if staged.spill != nil {
 		err := staged.spill.Append(ctx, data)
 		if err == nil {
@@ -131,18 +122,9 @@ func (staged *stagedSegment) appendData(ctx context.Context, data []byte) error 
 	return nil
 }
 
-// predictSize returns the bytes that the segment receives in duration, at its mean rate.
-func (staged *stagedSegment) predictSize(duration time.Duration) float64 {
-	return float64(staged.size) * duration.Seconds() / time.Since(staged.measuredFrom).Seconds()
-}
-
 func (staged *stagedSegment) isSlow() bool {
-	return staged.predictSize(maxFillTime) < float64(staged.capacity) && time.Since(staged.finalGrantAt) >= maxFillTime
-}
-
-// isAlmostFull leaves the sender a third of maxFillTime to spare.
-func (staged *stagedSegment) isAlmostFull() bool {
-	return staged.size >= staged.minSpillSize && staged.predictSize(maxFillTime*2/3) >= float64(staged.capacity-staged.size)
+	attainableSize := float64(staged.size) * maxFillTime.Seconds() / time.Since(staged.measuredFrom).Seconds()
+	return attainableSize < float64(staged.capacity)
 }
 
 // moveToMemory waits for a buffer of capacity bytes, unless the segment has one.

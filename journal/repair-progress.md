@@ -120,3 +120,16 @@ pending challenge, or has supplied no piece for twice `node.offline_timeout`. Th
 - every shard has scanned a snapshot, taken after it learned of the exit, in which no slot names the node;
 - the node has no unanswered audit challenge; and
 - it is neither suspended nor disqualified.
+
+## The main job after the fixes of suspensions, spools and failovers
+
+These are single runs with 140 nodes, on a machine with a load average near 100. Each storm had 3,000 segments of 29 KiB and `--kill-leader --second-loss --cheaters`.
+
+| Run | Safe after the detection | Lost or wrong objects | Cheaters caught | Honest nodes penalised |
+|---|---|---|---|---|
+| `demo` | | 0 of 742 | | |
+| Local storm | 7.9 s | 0 | 4 of 4 | 0 |
+| Three zones 200 ms apart, limit of 4 MB/s | 48 s, or 1.18 times the useful bytes at the limit | 0 | 4 of 4 | 0 |
+
+The last run printed a peak of 5.3 MB/s. A repetition showed why: the lab dates its counters from before the loss at the detection, and 24 MB of the cheaters' pieces had been
+repaired by then. Without cheaters, the peak was 7.7 MB/s under a limit of 8, across the kill of the leader.

@@ -1,6 +1,6 @@
 # staging-1: concurrent uploads time out after their last byte on a slow uplink
 
-**Partly fixed.** A model that tested the product found it. It needs no fault, costs only availability, and is also in 7556186.
+**Open.** A model that tested the product found it. It needs no fault, costs only availability, and is also in 7556186.
 
 **How it shows.** A gateway with 1 GiB and an uplink of 100 Mbit/s received three PutObject calls of 190 to 200 MiB from one account,
 each sent at 20 MiB/s. boto3, without retries, sent a whole body and then had no response within its read timeout of 60 s.
@@ -11,17 +11,19 @@ stall of 46 s, and two throttled ones with 48 s. After an outage, an unthrottled
 **Cause**, from the code. A segment that takes longer than `maxFillTime` to fill goes to its temporary file without queueing for memory.
 For the last segment, the waits for memory and for the uplink and the transfer then all follow the last byte of the body.
 
-**Fix.** A slow segment queues for memory once its rest would arrive within 1.3 s. It then keeps that memory for 2 s, like a fast one, and asks only once.
+**Failed attempt.** A slow segment queued for memory once its rest would arrive within 1.3 s, and kept that for 2 s. That passed
+`TestSlowBodyWaitsForMemoryBeforeItsLastByte`, but gained nothing on separate processes, so it was undone. The table has the seconds from each upload's last byte to its response.
 
-**Tests.** `TestSlowBodyWaitsForMemoryBeforeItsLastByte` fails without the fix. `TestSlowBodyThatStallsBeforeItsLastByteReturnsItsMemory` covers the bound.
-
-The table has the seconds from each upload's last byte to its response, on separate processes.
-
-| The gateway's memory | Before | After |
+| The gateway's memory | Without it | With it |
 |---|---|---|
-| 1 GiB | BEFORE | AFTER |
+| 1 GiB, two runs | 45, 50, 62; 47, 47, 56 | 36, 46, 50; 33, 51, 61 |
 | The default of a large machine, one run | 93, 109, 113 | 102, 113, 116 |
 
-**Open.** With more memory, the gateway takes all bodies at once, and admits two minutes of its uplink. More uploads also lengthen the queue for memory. A fix needs a
-backlog of under 30 s, a fair queue for it and bodies that wait for that queue. It was not built: the estimate of the uplink counts 35 s for a segment on slow nodes, so such
-uploads would run one at a time. `TestAdmittedUploadsNeedUnderAMinuteOfTheUplink` is expected to fail.
+**A second cause.** With more memory, the gateway takes all bodies at once, and admits two minutes of its uplink (`TestAdmittedUploadsNeedUnderAMinuteOfTheUplink`).
+
+**Not built.** A fix needs a backlog of under 30 s, a fair queue for it, and bodies that wait for that queue. The estimate of the uplink counts 35 s for a segment on slow nodes,
+so such uploads would run one at a time. Repeated "100 Continue" responses would keep boto3 waiting, but some clients refuse more than a few.
+
+**Workaround.** Run fewer large uploads at once, or raise the read timeout. Every upload in the table succeeded with one of 200 s.
+
+**Tests.** Both are expected to fail.
