@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -24,8 +27,12 @@ const (
 	clockSampleCount = 3
 	// cutLeadDivisor is the part of a call's timeout that is left for a request of MarkCut to arrive.
 	cutLeadDivisor = 16
-	// cutTimeoutFactor covers the three steps of a cut, and its repetition.
-	cutTimeoutFactor = 4
+	// cutTimeoutFactor covers the steps of a cut and its repetition, with coordinators that lack CPU time.
+	cutTimeoutFactor = 8
+	// slowConfirmationFactor round trips cover the commit and the read that confirm a mark, on coordinators that slow.
+	slowConfirmationFactor = 6
+	// leadershipCheckInterval is the delay until a call ends after its coordinator has lost its last group.
+	leadershipCheckInterval = 100 * time.Millisecond
 
 	// A coordinator's proposals are delayed by a fraction of its window, which each inexact mark raises by
 	// delayIncrease. An exact one lowers it by the coordinator's share of delayDecrease, so that about one cut
@@ -48,8 +55,8 @@ const (
 // window. A coordinator's Cutter serves the backup, whose distance would widen the windows. See journal/continuous-backup.md.
 type Cutter struct {
 	groupCount int
-	// isOnCoordinator permits MarkCutRequest.DelaysUntilConfirmed, with which a distant backup would stop most writes.
-	isOnCoordinator bool
+	// leadsAnyGroup is nil on the backup's host, from which MarkCutRequest.DelaysUntilConfirmed would stop most writes.
+	leadsAnyGroup func(name string) bool
 
 	mutex sync.Mutex
 	// delayFractions is keyed by coordinator name, and is relative to minDelayFraction.
@@ -59,6 +66,28 @@ type Cutter struct {
 // NewCutter returns a Cutter for a cluster of groupCount groups.
 func NewCutter(groupCount int) *Cutter {
 	return &Cutter{groupCount: groupCount, delayFractions: map[string]float64{}}
+}
+
+func (cutter *Cutter) isOnCoordinator() bool { return cutter.leadsAnyGroup != nil }
+
+// runUntilDeadline cancels step at deadline, or once the coordinator name leads no group after that. A frozen one loses
+// its groups within an election, whereas no cut is complete without a slow one that keeps them.
+func (cutter *Cutter) runUntilDeadline(ctx context.Context, name string, deadline time.Time, step func(context.Context) error) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watcher.Go(func() {
+		for delay := time.Until(deadline); poll.SleepFor(ctx, delay) == nil; delay = leadershipCheckInterval {
+			if !cutter.isOnCoordinator() || !cutter.leadsAnyGroup(name) {
+				cancel(context.DeadlineExceeded)
+			}
+		}
+	})
+	if err := step(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // Cut is the result of Cutter.TakeCut.
@@ -126,9 +155,7 @@ type cutCall struct {
 	err              error
 }
 
-func (call *cutCall) prepare(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func (call *cutCall) prepare(ctx context.Context) error {
 	for index := range clockSampleCount {
 		sample, err := sampleClock(ctx, call.client, &pb.PrepareCutRequest{PrecedesMark: true})
 		if status.Code(err) == codes.Unimplemented {
@@ -153,20 +180,32 @@ func (call *cutCall) isSlow() bool {
 }
 
 func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction float64, delaysUntilConfirmed bool, timeout time.Duration) error {
-	// The coordinator has just answered, so it is more likely slow than frozen. It needs the time for two calls.
-	ctx, cancel := context.WithDeadline(ctx, instant.Add(2*timeout))
-	defer cancel()
 	window := call.sample.boundClock(instant)
-	response, err := call.client.MarkCut(ctx, &pb.MarkCutRequest{
-		ClockId:      call.sample.reading.ClockId,
-		StartNanos:   int64(window.start),
-		EndNanos:     int64(window.end),
-		DelayNanos:   int64(float64(window.end-window.start) * delayFraction),
-		TimeoutNanos: int64(timeout),
+	var response *pb.MarkCutResponse
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.Go(func() (err error) {
+		response, err = call.client.MarkCut(ctx, &pb.MarkCutRequest{
+			ClockId:      call.sample.reading.ClockId,
+			StartNanos:   int64(window.start),
+			EndNanos:     int64(window.end),
+			DelayNanos:   int64(float64(window.end-window.start) * delayFraction),
+			TimeoutNanos: int64(timeout),
 
-		DelaysUntilConfirmed: delaysUntilConfirmed,
+			DelaysUntilConfirmed: delaysUntilConfirmed,
+		})
+		return err
 	})
-	if err != nil {
+	steps.Go(func() error { return call.checkClock(ctx, instant) })
+	if err := steps.Wait(); err != nil {
+		return err
+	}
+	call.response = response
+	return nil
+}
+
+// checkClock takes a reading after instant. The window has then begun, so no later stop of the clock can postpone its start.
+func (call *cutCall) checkClock(ctx context.Context, instant time.Time) error {
+	if err := poll.SleepFor(ctx, time.Until(instant)); err != nil {
 		return err
 	}
 	// A clock that stood still, as in a suspended machine, has moved the window.
@@ -178,7 +217,6 @@ func (call *cutCall) mark(ctx context.Context, instant time.Time, delayFraction 
 	if actual := time.Duration(later.reading.ElapsedNanos); actual < expected.start || actual > expected.end {
 		return fmt.Errorf("its monotonic clock shows %s, expected %s to %s", actual, expected.start, expected.end)
 	}
-	call.response = response
 	return nil
 }
 
@@ -272,8 +310,10 @@ func (cutter *Cutter) collectMarks(
 	for name, client := range clients {
 		calls[name] = &cutCall{client: client}
 	}
-	runCalls(calls, func(_ string, call *cutCall) error { return call.prepare(ctx, timeout) })
-	if cutter.isOnCoordinator && slices.ContainsFunc(slices.Collect(maps.Values(calls)), (*cutCall).isSlow) {
+	runCalls(calls, func(name string, call *cutCall) error {
+		return cutter.runUntilDeadline(ctx, name, time.Now().Add(timeout), call.prepare)
+	})
+	if cutter.isOnCoordinator() && slices.ContainsFunc(slices.Collect(maps.Values(calls)), (*cutCall).isSlow) {
 		return cutter.markGroups(ctx, calls, true, timeout, getWallTime)
 	}
 	response := cutter.markGroups(ctx, calls, false, timeout, getWallTime)
@@ -282,7 +322,7 @@ func (cutter *Cutter) collectMarks(
 		cutter.adaptDelay(name, answer.Marks, len(calls))
 		marks = append(marks, answer.Marks...)
 	}
-	if cutter.isOnCoordinator && len(marks) >= cutter.groupCount && slices.ContainsFunc(marks, isInexact) {
+	if cutter.isOnCoordinator() && len(marks) >= cutter.groupCount && slices.ContainsFunc(marks, isInexact) {
 		return cutter.markGroups(ctx, calls, true, timeout, getWallTime)
 	}
 	return response
@@ -301,9 +341,13 @@ func (cutter *Cutter) markGroups(
 	}
 	// A window starts up to one round trip before the instant, and its request takes up to another.
 	instant := time.Now().Add(2*longestRoundTrip + timeout/cutLeadDivisor)
+	confirmationTimeout := max(timeout, slowConfirmationFactor*longestRoundTrip)
 	response := &pb.TakeCutResponse{WallTime: getWallTime(instant).UnixNano(), Marks: map[string]*pb.MarkCutResponse{}}
 	runCalls(calls, func(name string, call *cutCall) error {
-		return call.mark(ctx, instant, cutter.getDelayFraction(name), delaysUntilConfirmed, timeout)
+		// The coordinator has just answered, so it is more likely slow than frozen. It needs a call and a round of each group.
+		return cutter.runUntilDeadline(ctx, name, instant.Add(confirmationTimeout+timeout), func(ctx context.Context) error {
+			return call.mark(ctx, instant, cutter.getDelayFraction(name), delaysUntilConfirmed, confirmationTimeout)
+		})
 	})
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
 		if call := calls[name]; call.err == nil {

@@ -180,6 +180,18 @@ func (h *Host) observeCutWindow(ctx context.Context, window *cutWindow) error {
 	return nil
 }
 
+// leadsAnyGroup reports whether the member name does, as far as this host knows.
+func (h *Host) leadsAnyGroup(name string) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for id := range ids.GroupID(len(h.groups)) {
+		if leader, _ := h.node.GetLeader(id); leader == name {
+			return true
+		}
+	}
+	return false
+}
+
 // delayBalance keeps the leaders of a cut, because a group that changes its leader has no mark.
 func (h *Host) delayBalance(delay time.Duration) {
 	h.updateNode(func(node *consensus.Node) { node.DelayBalance(delay) })

@@ -118,6 +118,20 @@ func TestDistantBackupGetsCutsDuringWrites(t *testing.T) {
 	requireConsistentCuts(cluster, time.Second)
 }
 
+func TestCutWaitsForASlowLeader(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	cluster := newEmptyCluster(t, 1, 1, 1)
+	member := cluster.members[0]
+	slowPeer := distantConnection{ClientConnInterface: cluster.connect(member), requestDelay: timeout * 11 / 10}
+	cluster.getPeerConnection = func(context.Context, string) (grpc.ClientConnInterface, error) { return slowPeer, nil }
+	cluster.bootstrapMembers(feature.Latest)
+	coordinators := map[string]grpc.ClientConnInterface{member.Name: cluster.connect(member)}
+	testcheck.WaitForSuccess(t, testTimeout, time.Millisecond, func(ctx context.Context) error {
+		return replication.NewCutter(2).TakeCut(ctx, coordinators, []string{member.Name}, timeout).CheckConsistent()
+	})
+}
+
 // A group that changes its leader during a cut has no mark.
 func TestNoLeadershipMovesForBalanceDuringACut(t *testing.T) {
 	t.Parallel()

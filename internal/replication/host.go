@@ -116,7 +116,7 @@ func Open(config Config) (*Host, error) {
 		followerApplyPermits: newFollowerApplyPermits(),
 		resolvedAddresses:    map[AddressConflict]string{}, announcedAddresses: map[string]string{},
 	}
-	h.cutter.isOnCoordinator = true
+	h.cutter.leadsAnyGroup = h.leadsAnyGroup
 	h.transport = transport.New(transport.Config{
 		Name:        config.Name,
 		ShardCount:  config.ShardCount,
