@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -118,17 +119,36 @@ func TestDistantBackupGetsCutsDuringWrites(t *testing.T) {
 	requireConsistentCuts(cluster, time.Second)
 }
 
-func TestCutWaitsForASlowLeader(t *testing.T) {
-	t.Parallel()
-	const timeout = time.Second
+// measureSlowCut returns the duration of the first consistent cut of a coordinator whose calls to itself take callDelay.
+func measureSlowCut(t *testing.T, callDelay, timeout time.Duration) (duration time.Duration) {
 	cluster := newEmptyCluster(t, 1, 1, 1)
 	member := cluster.members[0]
-	slowPeer := distantConnection{ClientConnInterface: cluster.connect(member), requestDelay: timeout * 11 / 10}
+	slowPeer := distantConnection{ClientConnInterface: cluster.connect(member), requestDelay: callDelay}
 	cluster.getPeerConnection = func(context.Context, string) (grpc.ClientConnInterface, error) { return slowPeer, nil }
 	cluster.bootstrapMembers(feature.Latest)
 	coordinators := map[string]grpc.ClientConnInterface{member.Name: cluster.connect(member)}
 	testcheck.WaitForSuccess(t, testTimeout, time.Millisecond, func(ctx context.Context) error {
+		startedAt := time.Now()
+		defer func() { duration = time.Since(startedAt) }()
 		return replication.NewCutter(2).TakeCut(ctx, coordinators, []string{member.Name}, timeout).CheckConsistent()
+	})
+	return duration
+}
+
+func TestCutWaitsForASlowLeader(t *testing.T) {
+	t.Parallel()
+	measureSlowCut(t, 1100*time.Millisecond, time.Second)
+}
+
+func TestCutOfOverloadedCoordinatorsTakesUnder10Seconds(t *testing.T) {
+	t.Parallel()
+	duration := measureSlowCut(t, 2600*time.Millisecond, 2*cutTimeout)
+	bug := testcheck.KnownBug{Name: "scale-3", ExpectedError: errors.New("the cut took over 10 s")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if duration > 10*time.Second {
+			return bug.ExpectedError
+		}
+		return nil
 	})
 }
 

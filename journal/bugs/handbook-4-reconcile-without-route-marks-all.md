@@ -10,6 +10,7 @@ The manual states the route. There was no failed attempt.
 
 **Cost.** If every node is really down, the commands work only once the nodes are offline.
 
-**Limit.** A host that reaches only some nodes passes the check. A later `reconcile` lists the marked pieces again.
+**Sibling (K48).** A host that reached only some nodes passed that check. `--mark-unread` now dials every node first, and refuses if over a tenth of them fail both before and after a heartbeat.
+Fewer may refuse every host, which must not keep audits paused. A later `reconcile` lists their pieces again. The check adds 8 s after the failure of that many nodes.
 
-**Test.** `TestCommandsThatReachNoOnlineNodeChangeNothing`.
+**Tests.** `TestCommandsThatReachNoOnlineNodeChangeNothing` and `TestHostWithoutARouteToManyRunningNodesMarksNothing`.

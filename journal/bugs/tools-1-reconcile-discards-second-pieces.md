@@ -15,8 +15,10 @@ The same change lets a later run clear the lost flags that `--mark-unread` has s
 answers, its lost slots are verified like offers. That is one share each, so a piece of such a node that was marked for damage in another stripe
 is listed again until it is next read. A run while audits are on reports the counts of the metadata instead of zeros.
 
-**What remains.** A record has one slot for each node. If fewer than 29 nodes hold 29 distinct pieces, the segment stays unrecoverable.
+A record has one slot for each node, so a segment stayed unrecoverable if fewer than 29 nodes held its 29 pieces (K8). While garbage collection is paused, the run now copies such second pieces
+to nodes without one, and adopts the copies. It ignores the placement rules, as every adoption does.
 
 **Cost.** A run while audits are on scans the metadata twice.
 
-**Tests.** `TestAdoptionsMoveHoldersToTheirSecondPieces` and `TestReturnedNodeOffersThePiecesThatWereMarkedUnread`.
+**Tests.** `TestAdoptionsMoveHoldersToTheirSecondPieces`, `TestSecondPiecesAreCopiedIfOnlyTheyMakeASegmentRecoverable`,
+`TestSegmentWhosePiecesAreOnTooFewNodesIsReadableAfterAReconciliation` and `TestReturnedNodeOffersThePiecesThatWereMarkedUnread`.

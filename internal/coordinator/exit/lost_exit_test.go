@@ -51,9 +51,9 @@ func runRecovery(t *testing.T, absence time.Duration, steps ...string) fleet.Fac
 	monitor := NewMonitor(Config{
 		Groups: groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
 		IsUnlisted: state.IsUnlisted, MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries,
-		AllowsExit: func(ids.NodeAlias) bool { return false },
+		AllowsExit: func(alias ids.NodeAlias) bool { return !state.IsUnlisted(alias) },
 		DiscloseSamples: func(_ context.Context, aliases []ids.NodeAlias) error {
-			if len(aliases) > 0 {
+			if len(aliases) > 0 && state.IsUnlisted(exitingAlias) {
 				t.Errorf("the samples of %v were disclosed, expected none for an absent node", aliases)
 			}
 			return nil
@@ -98,5 +98,18 @@ func TestNodeWhoseWholeExitIsLostExits(t *testing.T) {
 			return nil
 		}
 		return bug.ExpectedError
+	})
+}
+
+// No slot names the pieces of deleted segments, which a restore within gc.trash_retention needs.
+func TestWholeFleetExitsOnlyAfterTheTrashRetention(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "followup-11", ExpectedError: errors.New("the last holder of the trash has exited")}
+	var facts fleet.Facts
+	synctest.Test(t, func(t *testing.T) { facts = runRecovery(t, time.Minute, "exit") })
+	testcheck.ExpectFailure(t, bug, func() error {
+		if facts.HasAny(fleet.Exited) {
+			return bug.ExpectedError
+		}
+		return nil
 	})
 }

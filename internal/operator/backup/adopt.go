@@ -222,7 +222,11 @@ func (run *adopter) adoptBatch(ctx context.Context, batch []segmentOffers, defec
 				run.deferNode(offer.alias)
 			}
 		}
-		adoptions = append(adoptions, segment.selectAdoptions(defects, view.Nodes)...)
+		plan := segment.matchPieces(defects, view.Nodes)
+		if settings.GCPaused.Get(view.Settings) {
+			run.copySurplusPieces(ctx, plan, view.Nodes)
+		}
+		adoptions = append(adoptions, plan.adoptions...)
 	}
 	for shard, chunk := range splitByShard(adoptions, metadata.MaxAdoptions) {
 		request := &restorepb.AdoptPiecesRequest{Shard: uint32(shard), Command: &shardpb.AdoptPieces{Adoptions: chunk}}

@@ -105,7 +105,7 @@ func TestOnlyAPieceUnderTheSegmentsRootIsAdopted(t *testing.T) {
 			config,
 			source,
 			func(_ context.Context, batch []segmentOffers, defects map[heldPiece]defect) error {
-				adoptedCount = len(batch[0].selectAdoptions(defects, view.Nodes))
+				adoptedCount = len(batch[0].matchPieces(defects, view.Nodes).adoptions)
 				return nil
 			},
 		)

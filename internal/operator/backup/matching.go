@@ -23,10 +23,10 @@ type matching struct {
 	isMatched [ids.TotalPieces]bool
 }
 
-// selectAdoptions returns the adoptions that give the segment the most verified pieces. Each keeps at
+// matchPieces returns the plan whose adoptions give the segment the most verified pieces. Each keeps at
 // least their number, also if the shard refuses an earlier one.
-func (segment *segmentOffers) selectAdoptions(defects map[heldPiece]defect, nodes *fleet.Table) []*shardpb.Adoption {
-	plan := matching{segment: segment.stored.ToSegment(), heldNumbers: map[ids.NodeAlias][]ids.PieceNumber{}}
+func (segment *segmentOffers) matchPieces(defects map[heldPiece]defect, nodes *fleet.Table) *matching {
+	plan := &matching{segment: segment.stored.ToSegment(), heldNumbers: map[ids.NodeAlias][]ids.PieceNumber{}}
 	for index, slot := range plan.segment.Slots {
 		number := ids.PieceNumber(index)
 		if !slot.IsEmpty() && !slot.Lost && defects[getHeldPiece(segment.stored, number)] == defectNone {
@@ -52,7 +52,7 @@ func (segment *segmentOffers) selectAdoptions(defects map[heldPiece]defect, node
 	for _, alias := range unmatchedAliases {
 		plan.replaceWorstHolder(alias, nodes)
 	}
-	return plan.adoptions
+	return plan
 }
 
 // augmentFrom gives alias a slot along an augmenting path, and reports whether there is one.

@@ -27,7 +27,7 @@ func TestAdoptionsMoveHoldersToTheirSecondPieces(t *testing.T) {
 	segment.addOffers(2, []ids.PieceNumber{2})
 	type move struct{ holder, number, vacatedNumber uint32 }
 	var actual []move
-	for _, adoption := range segment.selectAdoptions(nil, &fleet.Table{}) {
+	for _, adoption := range segment.matchPieces(nil, &fleet.Table{}).adoptions {
 		actual = append(actual, move{adoption.NewHolder, adoption.PieceNumber, adoption.GetVacatedNumber()})
 	}
 	if expected := []move{{2, 2, 1}, {1, 1, 0}, {3, 0, 0}}; !slices.Equal(actual, expected) {
@@ -46,7 +46,7 @@ func TestReturnedNodeOffersThePiecesThatWereMarkedUnread(t *testing.T) {
 	listings := []*listing{{config: &config, alias: 1, offersLostPieces: true}, {config: &config, alias: 2}}
 	var holders []uint32
 	for _, segment := range collectOffers(t.Context(), []record.View{stored}, listings, concurrentListings) {
-		for _, adoption := range segment.selectAdoptions(nil, &fleet.Table{}) {
+		for _, adoption := range segment.matchPieces(nil, &fleet.Table{}).adoptions {
 			holders = append(holders, adoption.NewHolder)
 		}
 	}
@@ -62,7 +62,7 @@ func TestSlotGoesToTheBetterOfTwoHolders(t *testing.T) {
 			nodes := new(fleet.Table).WithChanges(1, []fleet.Node{{Alias: 1, Facts: holderFacts}, {Alias: 2, Facts: offerFacts}})
 			segment := segmentOffers{stored: newStoredSegment(t, record.Slot{Alias: 1})}
 			segment.addOffers(2, []ids.PieceNumber{0})
-			if adoptions := segment.selectAdoptions(nil, nodes); (len(adoptions) > 0) != (offerIndex < holderIndex) {
+			if adoptions := segment.matchPieces(nil, nodes).adoptions; (len(adoptions) > 0) != (offerIndex < holderIndex) {
 				t.Errorf("the adoptions are %v for a holder with the facts %b and an offer with %b, expected one only of a better node",
 					adoptions, holderFacts, offerFacts)
 			}

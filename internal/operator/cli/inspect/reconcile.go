@@ -30,6 +30,11 @@ func newReconcileCommand() *cobra.Command {
 			if err := cluster.checkRouteToNodes(ctx); err != nil {
 				return result, err
 			}
+			if *marksUnread {
+				if err := cluster.checkRouteToMostNodes(ctx); err != nil {
+					return result, err
+				}
+			}
 			if *voidsChallenges {
 				if err := backup.VoidChallenges(ctx, cluster.coordinators); err != nil {
 					return result, err
