@@ -91,13 +91,14 @@ func TestWorkOnBodiesWaitsForTheAccountsShareOfTheProcessors(t *testing.T) {
 func TestDocumentIsNotReadIfTheGateWouldRefuseIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		filter := newTestFilter(t.Context())
-		filter.gate = overload.NewGate(overload.Limits{PermitCount: 1, Timeout: admissionTimeout, KeepsPermits: true})
+		filter.gate = overload.NewGate(overload.Limits{PermitCount: 2, Timeout: admissionTimeout, KeepsPermits: true})
 		admitRequest := func() error { return newTestRequest(filter, 1, &wireBody{err: io.EOF}).admitAccount() }
 		testcheck.RequireNoError(t, admitRequest())
 		startAction(admitRequest)
 		time.Sleep(admissionTimeout / 2)
-		startAction(admitRequest)
-		startAction(admitRequest)()
+		for range 4 {
+			startAction(admitRequest)()
+		}
 		testcheck.RequireNoError(t, newDocumentRequest(filter, 1).reserveDocumentMemory(maxDocumentSize))
 		time.Sleep(admissionTimeout * 3 / 4) // The first waiter has timed out.
 		if err := newDocumentRequest(filter, 1).reserveDocumentMemory(maxDocumentSize); err == nil {
