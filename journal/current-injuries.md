@@ -35,7 +35,7 @@ The figures equal those of a scan, under the last scan's fleet view, of its snap
 - After a large change of the fleet, or with more injured segments than the queue's capacity, the report has the snapshot's figures, as before.
 - After a small change, the count stops at 1 and the report requests a scan, because the change may have injured other segments.
 - A new leader reports nothing before its first scan. A request for a fresh scan gets only that scan, so the benchmark's test of safety is unchanged.
-- As before, a segment that a later write injures counts only if it is queued, and is not in the histogram until the next scan.
+- A segment that a later write injures is [tracked too](bugs/K22-operator-views.md).
 
 ## The tail of that run
 

@@ -359,7 +359,7 @@ groups:
           runbook: docs/runbooks.md#certificateexpiring
 
       - alert: WebhookFailing
-        expr: min(nimbara_webhook_pending_events) > 0
+        expr: max(nimbara_webhook_pending_events) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

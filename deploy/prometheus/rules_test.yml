@@ -218,3 +218,17 @@ tests:
             exp_annotations:
               summary: 2 nodes sent heartbeats but accept no connection.
               runbook: docs/runbooks.md#nodesunreachable
+
+  - name: a coordinator with an outdated replica does not suppress the webhook alert
+    interval: 1m
+    input_series:
+      - {series: 'nimbara_webhook_pending_events{instance="a"}', values: 5+0x40}
+      - {series: 'nimbara_webhook_pending_events{instance="b"}', values: 0+0x40}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: WebhookFailing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 5 node events wait for the webhook.
+              runbook: docs/runbooks.md#webhookfailing

@@ -10,4 +10,4 @@ requires one remaining voter that reaches a quorum. `wait` also waits for laggin
 
 **Test.** `TestVoterThatCannotAcknowledgeIsNotCounted` and `TestLeaderReportsFollowerThatAcknowledgesNothing`.
 
-**Limit.** A fault of the last three seconds can be missed. A leader of 7556186 reports no lag, so only the voter's own account counts there.
+**Limit.** A fault of the last three seconds was missed until [K22](K22-operator-views.md). A leader of 7556186 reports no lag, so only the voter's own account counts there.

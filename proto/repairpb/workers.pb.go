@@ -424,8 +424,10 @@ type ListWorkersResponse struct {
 	// Ordered by name.
 	Workers        []*WorkerReport `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
 	BackgroundRate *RateStatus     `protobuf:"bytes,2,opt,name=background_rate,json=backgroundRate,proto3" json:"background_rate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in PlanBatchResponse.
+	IsEmergency   bool `protobuf:"varint,3,opt,name=is_emergency,json=isEmergency,proto3" json:"is_emergency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListWorkersResponse) Reset() {
@@ -470,6 +472,13 @@ func (x *ListWorkersResponse) GetBackgroundRate() *RateStatus {
 		return x.BackgroundRate
 	}
 	return nil
+}
+
+func (x *ListWorkersResponse) GetIsEmergency() bool {
+	if x != nil {
+		return x.IsEmergency
+	}
+	return false
 }
 
 // RateStatus is the state of the background rate, in the units of load.proto.
@@ -587,10 +596,11 @@ const file_repairpb_workers_proto_rawDesc = "" +
 	"\aaliases\x18\x01 \x03(\rR\aaliases\"A\n" +
 	"\x12ProbeNodesResponse\x12+\n" +
 	"\x11reachable_aliases\x18\x01 \x03(\rR\x10reachableAliases\"\x14\n" +
-	"\x12ListWorkersRequest\"\x98\x01\n" +
+	"\x12ListWorkersRequest\"\xbb\x01\n" +
 	"\x13ListWorkersResponse\x129\n" +
 	"\aworkers\x18\x01 \x03(\v2\x1f.nimbara.repair.v1.WorkerReportR\aworkers\x12F\n" +
-	"\x0fbackground_rate\x18\x02 \x01(\v2\x1d.nimbara.repair.v1.RateStatusR\x0ebackgroundRate\"\xd7\x01\n" +
+	"\x0fbackground_rate\x18\x02 \x01(\v2\x1d.nimbara.repair.v1.RateStatusR\x0ebackgroundRate\x12!\n" +
+	"\fis_emergency\x18\x03 \x01(\bR\visEmergency\"\xd7\x01\n" +
 	"\n" +
 	"RateStatus\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x1f\n" +

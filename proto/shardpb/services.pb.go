@@ -885,8 +885,10 @@ type FindAtRiskObjectsResponse struct {
 	// The unfinished uploads that are at risk, and those of them with too few retrievable pieces. Only the last page has them.
 	AtRiskUploadCount uint32 `protobuf:"varint,3,opt,name=at_risk_upload_count,json=atRiskUploadCount,proto3" json:"at_risk_upload_count,omitempty"`
 	LostUploadCount   uint32 `protobuf:"varint,4,opt,name=lost_upload_count,json=lostUploadCount,proto3" json:"lost_upload_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The same counts by account.
+	AccountUploads []*AccountUploads `protobuf:"bytes,5,rep,name=account_uploads,json=accountUploads,proto3" json:"account_uploads,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindAtRiskObjectsResponse) Reset() {
@@ -947,6 +949,73 @@ func (x *FindAtRiskObjectsResponse) GetLostUploadCount() uint32 {
 	return 0
 }
 
+func (x *FindAtRiskObjectsResponse) GetAccountUploads() []*AccountUploads {
+	if x != nil {
+		return x.AccountUploads
+	}
+	return nil
+}
+
+type AccountUploads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	AtRiskCount   uint32                 `protobuf:"varint,2,opt,name=at_risk_count,json=atRiskCount,proto3" json:"at_risk_count,omitempty"`
+	LostCount     uint32                 `protobuf:"varint,3,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountUploads) Reset() {
+	*x = AccountUploads{}
+	mi := &file_shardpb_services_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountUploads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountUploads) ProtoMessage() {}
+
+func (x *AccountUploads) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_services_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountUploads.ProtoReflect.Descriptor instead.
+func (*AccountUploads) Descriptor() ([]byte, []int) {
+	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AccountUploads) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *AccountUploads) GetAtRiskCount() uint32 {
+	if x != nil {
+		return x.AtRiskCount
+	}
+	return 0
+}
+
+func (x *AccountUploads) GetLostCount() uint32 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
 // Assumption is a change of the nodes and the settings that a scan treats as made.
 type Assumption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -958,7 +1027,7 @@ type Assumption struct {
 
 func (x *Assumption) Reset() {
 	*x = Assumption{}
-	mi := &file_shardpb_services_proto_msgTypes[16]
+	mi := &file_shardpb_services_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1039,7 @@ func (x *Assumption) String() string {
 func (*Assumption) ProtoMessage() {}
 
 func (x *Assumption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[16]
+	mi := &file_shardpb_services_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1052,7 @@ func (x *Assumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assumption.ProtoReflect.Descriptor instead.
 func (*Assumption) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{16}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Assumption) GetNodes() []*NodeAssumption {
@@ -1014,7 +1083,7 @@ type NodeAssumption struct {
 
 func (x *NodeAssumption) Reset() {
 	*x = NodeAssumption{}
-	mi := &file_shardpb_services_proto_msgTypes[17]
+	mi := &file_shardpb_services_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1095,7 @@ func (x *NodeAssumption) String() string {
 func (*NodeAssumption) ProtoMessage() {}
 
 func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[17]
+	mi := &file_shardpb_services_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1108,7 @@ func (x *NodeAssumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAssumption.ProtoReflect.Descriptor instead.
 func (*NodeAssumption) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{17}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeAssumption) GetAlias() uint32 {
@@ -1091,7 +1160,7 @@ type AssessImpactRequest struct {
 
 func (x *AssessImpactRequest) Reset() {
 	*x = AssessImpactRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[18]
+	mi := &file_shardpb_services_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1172,7 @@ func (x *AssessImpactRequest) String() string {
 func (*AssessImpactRequest) ProtoMessage() {}
 
 func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[18]
+	mi := &file_shardpb_services_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1185,7 @@ func (x *AssessImpactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssessImpactRequest.ProtoReflect.Descriptor instead.
 func (*AssessImpactRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AssessImpactRequest) GetShard() uint32 {
@@ -1178,7 +1247,7 @@ type AssessImpactResponse struct {
 
 func (x *AssessImpactResponse) Reset() {
 	*x = AssessImpactResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1259,7 @@ func (x *AssessImpactResponse) String() string {
 func (*AssessImpactResponse) ProtoMessage() {}
 
 func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[19]
+	mi := &file_shardpb_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1272,7 @@ func (x *AssessImpactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssessImpactResponse.ProtoReflect.Descriptor instead.
 func (*AssessImpactResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AssessImpactResponse) GetNextCursor() []byte {
@@ -1299,7 +1368,7 @@ type CountObjectsRequest struct {
 
 func (x *CountObjectsRequest) Reset() {
 	*x = CountObjectsRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[20]
+	mi := &file_shardpb_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1380,7 @@ func (x *CountObjectsRequest) String() string {
 func (*CountObjectsRequest) ProtoMessage() {}
 
 func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[20]
+	mi := &file_shardpb_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1393,7 @@ func (x *CountObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountObjectsRequest.ProtoReflect.Descriptor instead.
 func (*CountObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountObjectsRequest) GetShard() uint32 {
@@ -1343,7 +1412,7 @@ type CountObjectsResponse struct {
 
 func (x *CountObjectsResponse) Reset() {
 	*x = CountObjectsResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[21]
+	mi := &file_shardpb_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1424,7 @@ func (x *CountObjectsResponse) String() string {
 func (*CountObjectsResponse) ProtoMessage() {}
 
 func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[21]
+	mi := &file_shardpb_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1437,7 @@ func (x *CountObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountObjectsResponse.ProtoReflect.Descriptor instead.
 func (*CountObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountObjectsResponse) GetObjectCount() uint64 {
@@ -1398,7 +1467,7 @@ type DeleteLostObjectRequest struct {
 
 func (x *DeleteLostObjectRequest) Reset() {
 	*x = DeleteLostObjectRequest{}
-	mi := &file_shardpb_services_proto_msgTypes[22]
+	mi := &file_shardpb_services_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1479,7 @@ func (x *DeleteLostObjectRequest) String() string {
 func (*DeleteLostObjectRequest) ProtoMessage() {}
 
 func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[22]
+	mi := &file_shardpb_services_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1492,7 @@ func (x *DeleteLostObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectRequest) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteLostObjectRequest) GetBucketId() uint64 {
@@ -1486,7 +1555,7 @@ type InvalidPieces struct {
 
 func (x *InvalidPieces) Reset() {
 	*x = InvalidPieces{}
-	mi := &file_shardpb_services_proto_msgTypes[23]
+	mi := &file_shardpb_services_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1567,7 @@ func (x *InvalidPieces) String() string {
 func (*InvalidPieces) ProtoMessage() {}
 
 func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[23]
+	mi := &file_shardpb_services_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1580,7 @@ func (x *InvalidPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvalidPieces.ProtoReflect.Descriptor instead.
 func (*InvalidPieces) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InvalidPieces) GetSegmentId() []byte {
@@ -1536,7 +1605,7 @@ type DeleteLostObjectResponse struct {
 
 func (x *DeleteLostObjectResponse) Reset() {
 	*x = DeleteLostObjectResponse{}
-	mi := &file_shardpb_services_proto_msgTypes[24]
+	mi := &file_shardpb_services_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1617,7 @@ func (x *DeleteLostObjectResponse) String() string {
 func (*DeleteLostObjectResponse) ProtoMessage() {}
 
 func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_services_proto_msgTypes[24]
+	mi := &file_shardpb_services_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1630,7 @@ func (x *DeleteLostObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLostObjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteLostObjectResponse) Descriptor() ([]byte, []int) {
-	return file_shardpb_services_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_services_proto_rawDescGZIP(), []int{25}
 }
 
 var File_shardpb_services_proto protoreflect.FileDescriptor
@@ -1630,13 +1699,19 @@ const file_shardpb_services_proto_rawDesc = "" +
 	"min_health\x18\x05 \x01(\rR\tminHealth\x12'\n" +
 	"\x0fmin_retrievable\x18\x06 \x01(\rR\x0eminRetrievable\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"\xd3\x01\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\x9e\x02\n" +
 	"\x19FindAtRiskObjectsResponse\x128\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1e.nimbara.shard.v1.AtRiskObjectR\aobjects\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
 	"nextCursor\x12/\n" +
 	"\x14at_risk_upload_count\x18\x03 \x01(\rR\x11atRiskUploadCount\x12*\n" +
-	"\x11lost_upload_count\x18\x04 \x01(\rR\x0flostUploadCount\"\xc9\x01\n" +
+	"\x11lost_upload_count\x18\x04 \x01(\rR\x0flostUploadCount\x12I\n" +
+	"\x0faccount_uploads\x18\x05 \x03(\v2 .nimbara.shard.v1.AccountUploadsR\x0eaccountUploads\"m\n" +
+	"\x0eAccountUploads\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\"\n" +
+	"\rat_risk_count\x18\x02 \x01(\rR\vatRiskCount\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x03 \x01(\rR\tlostCount\"\xc9\x01\n" +
 	"\n" +
 	"Assumption\x126\n" +
 	"\x05nodes\x18\x01 \x03(\v2 .nimbara.shard.v1.NodeAssumptionR\x05nodes\x12F\n" +
@@ -1726,7 +1801,7 @@ func file_shardpb_services_proto_rawDescGZIP() []byte {
 	return file_shardpb_services_proto_rawDescData
 }
 
-var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_shardpb_services_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_shardpb_services_proto_goTypes = []any{
 	(*SetBucketSealRequest)(nil),      // 0: nimbara.shard.v1.SetBucketSealRequest
 	(*SetBucketSealResponse)(nil),     // 1: nimbara.shard.v1.SetBucketSealResponse
@@ -1744,56 +1819,58 @@ var file_shardpb_services_proto_goTypes = []any{
 	(*FindAtRiskObjectsRequest)(nil),  // 13: nimbara.shard.v1.FindAtRiskObjectsRequest
 	(*AtRiskObject)(nil),              // 14: nimbara.shard.v1.AtRiskObject
 	(*FindAtRiskObjectsResponse)(nil), // 15: nimbara.shard.v1.FindAtRiskObjectsResponse
-	(*Assumption)(nil),                // 16: nimbara.shard.v1.Assumption
-	(*NodeAssumption)(nil),            // 17: nimbara.shard.v1.NodeAssumption
-	(*AssessImpactRequest)(nil),       // 18: nimbara.shard.v1.AssessImpactRequest
-	(*AssessImpactResponse)(nil),      // 19: nimbara.shard.v1.AssessImpactResponse
-	(*CountObjectsRequest)(nil),       // 20: nimbara.shard.v1.CountObjectsRequest
-	(*CountObjectsResponse)(nil),      // 21: nimbara.shard.v1.CountObjectsResponse
-	(*DeleteLostObjectRequest)(nil),   // 22: nimbara.shard.v1.DeleteLostObjectRequest
-	(*InvalidPieces)(nil),             // 23: nimbara.shard.v1.InvalidPieces
-	(*DeleteLostObjectResponse)(nil),  // 24: nimbara.shard.v1.DeleteLostObjectResponse
-	nil,                               // 25: nimbara.shard.v1.Assumption.SettingsEntry
-	(*SetSeal)(nil),                   // 26: nimbara.shard.v1.SetSeal
-	(*ConfigureBucket)(nil),           // 27: nimbara.shard.v1.ConfigureBucket
+	(*AccountUploads)(nil),            // 16: nimbara.shard.v1.AccountUploads
+	(*Assumption)(nil),                // 17: nimbara.shard.v1.Assumption
+	(*NodeAssumption)(nil),            // 18: nimbara.shard.v1.NodeAssumption
+	(*AssessImpactRequest)(nil),       // 19: nimbara.shard.v1.AssessImpactRequest
+	(*AssessImpactResponse)(nil),      // 20: nimbara.shard.v1.AssessImpactResponse
+	(*CountObjectsRequest)(nil),       // 21: nimbara.shard.v1.CountObjectsRequest
+	(*CountObjectsResponse)(nil),      // 22: nimbara.shard.v1.CountObjectsResponse
+	(*DeleteLostObjectRequest)(nil),   // 23: nimbara.shard.v1.DeleteLostObjectRequest
+	(*InvalidPieces)(nil),             // 24: nimbara.shard.v1.InvalidPieces
+	(*DeleteLostObjectResponse)(nil),  // 25: nimbara.shard.v1.DeleteLostObjectResponse
+	nil,                               // 26: nimbara.shard.v1.Assumption.SettingsEntry
+	(*SetSeal)(nil),                   // 27: nimbara.shard.v1.SetSeal
+	(*ConfigureBucket)(nil),           // 28: nimbara.shard.v1.ConfigureBucket
 }
 var file_shardpb_services_proto_depIdxs = []int32{
-	26, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
-	27, // 1: nimbara.shard.v1.ConfigureBucketRequest.command:type_name -> nimbara.shard.v1.ConfigureBucket
+	27, // 0: nimbara.shard.v1.SetBucketSealRequest.seal:type_name -> nimbara.shard.v1.SetSeal
+	28, // 1: nimbara.shard.v1.ConfigureBucketRequest.command:type_name -> nimbara.shard.v1.ConfigureBucket
 	8,  // 2: nimbara.shard.v1.ScanSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
 	8,  // 3: nimbara.shard.v1.GetObjectSegmentsResponse.segments:type_name -> nimbara.shard.v1.SegmentRecord
-	16, // 4: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	17, // 4: nimbara.shard.v1.FindAtRiskObjectsRequest.assumption:type_name -> nimbara.shard.v1.Assumption
 	14, // 5: nimbara.shard.v1.FindAtRiskObjectsResponse.objects:type_name -> nimbara.shard.v1.AtRiskObject
-	17, // 6: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
-	25, // 7: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
-	16, // 8: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
-	16, // 9: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
-	23, // 10: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
-	0,  // 11: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
-	2,  // 12: nimbara.shard.v1.Shards.ConfigureBucket:input_type -> nimbara.shard.v1.ConfigureBucketRequest
-	4,  // 13: nimbara.shard.v1.Shards.GetLockDuration:input_type -> nimbara.shard.v1.GetLockDurationRequest
-	6,  // 14: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
-	9,  // 15: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
-	11, // 16: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
-	13, // 17: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
-	18, // 18: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
-	20, // 19: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
-	22, // 20: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
-	1,  // 21: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
-	3,  // 22: nimbara.shard.v1.Shards.ConfigureBucket:output_type -> nimbara.shard.v1.ConfigureBucketResponse
-	5,  // 23: nimbara.shard.v1.Shards.GetLockDuration:output_type -> nimbara.shard.v1.GetLockDurationResponse
-	7,  // 24: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
-	10, // 25: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
-	12, // 26: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
-	15, // 27: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
-	19, // 28: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
-	21, // 29: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
-	24, // 30: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 6: nimbara.shard.v1.FindAtRiskObjectsResponse.account_uploads:type_name -> nimbara.shard.v1.AccountUploads
+	18, // 7: nimbara.shard.v1.Assumption.nodes:type_name -> nimbara.shard.v1.NodeAssumption
+	26, // 8: nimbara.shard.v1.Assumption.settings:type_name -> nimbara.shard.v1.Assumption.SettingsEntry
+	17, // 9: nimbara.shard.v1.AssessImpactRequest.assumption:type_name -> nimbara.shard.v1.Assumption
+	17, // 10: nimbara.shard.v1.AssessImpactRequest.pending_assumption:type_name -> nimbara.shard.v1.Assumption
+	24, // 11: nimbara.shard.v1.DeleteLostObjectRequest.invalid_pieces:type_name -> nimbara.shard.v1.InvalidPieces
+	0,  // 12: nimbara.shard.v1.Shards.SetBucketSeal:input_type -> nimbara.shard.v1.SetBucketSealRequest
+	2,  // 13: nimbara.shard.v1.Shards.ConfigureBucket:input_type -> nimbara.shard.v1.ConfigureBucketRequest
+	4,  // 14: nimbara.shard.v1.Shards.GetLockDuration:input_type -> nimbara.shard.v1.GetLockDurationRequest
+	6,  // 15: nimbara.shard.v1.Inspection.ResolveBucket:input_type -> nimbara.shard.v1.ResolveBucketRequest
+	9,  // 16: nimbara.shard.v1.Inspection.ScanSegments:input_type -> nimbara.shard.v1.ScanSegmentsRequest
+	11, // 17: nimbara.shard.v1.Inspection.GetObjectSegments:input_type -> nimbara.shard.v1.GetObjectSegmentsRequest
+	13, // 18: nimbara.shard.v1.Inspection.FindAtRiskObjects:input_type -> nimbara.shard.v1.FindAtRiskObjectsRequest
+	19, // 19: nimbara.shard.v1.Inspection.AssessImpact:input_type -> nimbara.shard.v1.AssessImpactRequest
+	21, // 20: nimbara.shard.v1.Inspection.CountObjects:input_type -> nimbara.shard.v1.CountObjectsRequest
+	23, // 21: nimbara.shard.v1.LostObjects.DeleteLostObject:input_type -> nimbara.shard.v1.DeleteLostObjectRequest
+	1,  // 22: nimbara.shard.v1.Shards.SetBucketSeal:output_type -> nimbara.shard.v1.SetBucketSealResponse
+	3,  // 23: nimbara.shard.v1.Shards.ConfigureBucket:output_type -> nimbara.shard.v1.ConfigureBucketResponse
+	5,  // 24: nimbara.shard.v1.Shards.GetLockDuration:output_type -> nimbara.shard.v1.GetLockDurationResponse
+	7,  // 25: nimbara.shard.v1.Inspection.ResolveBucket:output_type -> nimbara.shard.v1.ResolveBucketResponse
+	10, // 26: nimbara.shard.v1.Inspection.ScanSegments:output_type -> nimbara.shard.v1.ScanSegmentsResponse
+	12, // 27: nimbara.shard.v1.Inspection.GetObjectSegments:output_type -> nimbara.shard.v1.GetObjectSegmentsResponse
+	15, // 28: nimbara.shard.v1.Inspection.FindAtRiskObjects:output_type -> nimbara.shard.v1.FindAtRiskObjectsResponse
+	20, // 29: nimbara.shard.v1.Inspection.AssessImpact:output_type -> nimbara.shard.v1.AssessImpactResponse
+	22, // 30: nimbara.shard.v1.Inspection.CountObjects:output_type -> nimbara.shard.v1.CountObjectsResponse
+	25, // 31: nimbara.shard.v1.LostObjects.DeleteLostObject:output_type -> nimbara.shard.v1.DeleteLostObjectResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_services_proto_init() }
@@ -1802,14 +1879,14 @@ func file_shardpb_services_proto_init() {
 		return
 	}
 	file_shardpb_commands_proto_init()
-	file_shardpb_services_proto_msgTypes[17].OneofWrappers = []any{}
+	file_shardpb_services_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_services_proto_rawDesc), len(file_shardpb_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

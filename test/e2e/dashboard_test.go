@@ -30,12 +30,14 @@ var timeToSafePattern = regexp.MustCompile(`Time to safe</h2>\s*<p[^>]*>([^<]*)<
 type dashboardProcess struct {
 	t       *testing.T
 	rootURL string
+	client  *http.Client
 }
 
-func startDashboard(t *testing.T, cluster *devtest.Cluster) dashboardProcess {
+func startDashboard(t *testing.T, cluster *devtest.Cluster, flags ...string) dashboardProcess {
 	passwordPath := filepath.Join(t.TempDir(), "password")
 	testcheck.RequireNoError(t, os.WriteFile(passwordPath, []byte(dashboardPassword), 0o600))
-	command := cluster.NewCommand(t, "nimbara", "dashboard", "--listen", "127.0.0.1:0", "--password-file", passwordPath)
+	arguments := append([]string{"dashboard", "--listen", "127.0.0.1:0", "--password-file", passwordPath}, flags...)
+	command := cluster.NewCommand(t, "nimbara", arguments...)
 	output, err := command.StdoutPipe()
 	testcheck.RequireNoError(t, errors.Join(err, command.Start()))
 	t.Cleanup(func() {
@@ -44,14 +46,14 @@ func startDashboard(t *testing.T, cluster *devtest.Cluster) dashboardProcess {
 	})
 	line, err := bufio.NewReader(output).ReadString('\n')
 	testcheck.RequireNoError(t, err)
-	return dashboardProcess{t: t, rootURL: strings.Fields(line)[1]}
+	return dashboardProcess{t: t, rootURL: strings.Fields(line)[1], client: http.DefaultClient}
 }
 
 func (dashboard dashboardProcess) fetchPage(path string) string {
 	request, err := http.NewRequestWithContext(dashboard.t.Context(), http.MethodGet, dashboard.rootURL+path, nil)
 	testcheck.RequireNoError(dashboard.t, err)
 	request.SetBasicAuth("operator", dashboardPassword)
-	response, err := http.DefaultClient.Do(request)
+	response, err := dashboard.client.Do(request)
 	testcheck.RequireNoError(dashboard.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
@@ -120,6 +122,8 @@ func TestBrowserShowsNoSafeFleetAfterNodesFailDuringALossOfQuorum(t *testing.T) 
 	const nodeFailureDelay, restartDelay = 6 * time.Second, time.Second
 	cluster := startOperatedCluster(t, 70, 70, map[string]string{"node.offline_timeout": "30s"})
 	dashboard := startDashboard(t, cluster.Cluster)
+	ownerAddress := cluster.enableOwnerPage(t, cluster.nodes[6])
+	cluster.startUploadOfNewAccount(t, "uploader")
 	dashboard.waitForPage("", ">Safe<")
 	leaderName := cluster.getControlLeader()
 	followerNames, err := cluster.ListNames(func(process devcluster.Process) bool {
@@ -133,12 +137,11 @@ func TestBrowserShowsNoSafeFleetAfterNodesFailDuringALossOfQuorum(t *testing.T) 
 	testcheck.RequireNoError(t, cluster.Start(leaderName, followerNames[0]))
 
 	dashboard.waitForPage("", "Time to safe")
-	address := strings.Replace(dashboard.rootURL, "://", "://operator:"+dashboardPassword+"@", 1)
 	// The first poll of the dashboard may precede the queued heartbeats, so the browser loads the page after two more.
 	time.Sleep(4 * time.Second)
 	var match []string
 	devtest.WaitUntil(t, func(context.Context) error {
-		match = timeToSafePattern.FindStringSubmatch(browsertest.LoadPage(t, address+"?paused", "--dump-dom"))
+		match = timeToSafePattern.FindStringSubmatch(browsertest.LoadPage(t, dashboard.getAddress("?paused"), "--dump-dom"))
 		if match == nil {
 			return errors.New("the page has no time to safe")
 		}
@@ -147,6 +150,37 @@ func TestBrowserShowsNoSafeFleetAfterNodesFailDuringALossOfQuorum(t *testing.T) 
 	if match[1] == "Safe" {
 		t.Fatal("the time to safe is Safe while every object is unreadable, expected an unknown one")
 	}
+
+	// On a slow machine the nodes time out meanwhile, which these checks permit.
+	t.Run("dead nodes", func(t *testing.T) {
+		for path, forbidden := range map[string]*regexp.Regexp{
+			"?paused":                          regexp.MustCompile(`<rect class="good"|region=region-0&amp;state=online`),
+			"nodes?region=region-0":            regexp.MustCompile(`class="state online"`),
+			"nodes/" + cluster.nodes[0].NodeID: regexp.MustCompile(`class="state online"`),
+		} {
+			document := waitForDocument(t, dashboard.getAddress(path), "region-0")
+			if found := forbidden.FindString(document); found != "" {
+				t.Errorf("page /%s has %s, expected no dead node to be shown as online or healthy", path, found)
+			}
+		}
+		waitForDocument(t, dashboard.getAddress("nodes?region=region-6&state=online"), "10 match")
+	})
+	t.Run("account with only an upload", func(t *testing.T) {
+		dashboard := dashboard
+		dashboard.t = t
+		dashboard.waitForPage("at-risk?lost", ">uploader<")
+		waitForDocument(t, dashboard.getAddress("at-risk?account=uploader"), "1 unfinished uploads of uploader", "uploader 0 0 B 0 1 1")
+		if document := waitForDocument(t, dashboard.getAddress("at-risk?account=dev"), "object-39"); strings.Contains(document, "unfinished") {
+			t.Errorf("the page of account dev has another account's upload:\n%s", document)
+		}
+		if output := cluster.Run(t, "nimbara", "admin", "at-risk"); !regexp.MustCompile(`uploader +0 +0 B +0 +1 +1`).Match(output) {
+			t.Errorf("admin at-risk printed\n%s\nexpected the upload of account uploader", output)
+		}
+	})
+	t.Run("owner's page without a quorum", func(t *testing.T) {
+		testcheck.RequireNoError(t, cluster.Kill(leaderName, followerNames[0]))
+		waitForDocument(t, ownerAddress, "State unknown: no coordinator can answer now")
+	})
 }
 
 func TestDashboardEstimatesTimeToSafeWithFewTargets(t *testing.T) {

@@ -29,13 +29,14 @@ func (summary *Summary) GetInjuries() Injuries {
 	}
 }
 
-// GetCurrentInjuries returns the figures of summary, with each segment that its scan found below the threshold counted
-// by its current record. If isCurrent is false, they are those of the scanned snapshot.
+// GetCurrentInjuries returns the figures of summary, with each segment that its scan found below the threshold, or that
+// a write has injured since, counted by its current record. If isCurrent is false, they are those of the scanned snapshot.
 //
 // The figures are under the scan's fleet view, so they reach 0 only while no later change of the fleet can affect a rank.
 func (checker *Checker) GetCurrentInjuries(summary *Summary) (injuries Injuries, isCurrent bool) {
 	current, beforeLastRecovery, isComplete := summary.tracker.getInjuries()
-	if !isComplete || summary.BelowThresholdCount == 0 || checker.fleet.Get().hasLargeChangeSince(summary.fleetState) {
+	hasInjuries := summary.BelowThresholdCount+current.BelowThresholdCount > 0
+	if !isComplete || !hasInjuries || checker.fleet.Get().hasLargeChangeSince(summary.fleetState) {
 		return summary.GetInjuries(), false
 	}
 	if current.BelowThresholdCount > 0 {
@@ -92,6 +93,8 @@ func (injuries *Injuries) addSegment(figures segmentFigures, sign int) {
 // write and deletion from before the scan opens its snapshot. It is safe for concurrent use.
 type injuryTracker struct {
 	capacity int
+	// getAssessor returns that of the latest fleet view.
+	getAssessor func() *ranking.Assessor
 
 	mutex sync.Mutex
 	// assessor is the scan's. Until it is known, earlyWrites has the written records.
@@ -101,13 +104,16 @@ type injuryTracker struct {
 	segments map[ids.SegmentID]segmentFigures
 	// changes has the segments that were written or deleted during the scan, and is nil after it.
 	changes map[ids.SegmentID]segmentFigures
+	// written is not part of injuries.
+	written map[ids.SegmentID]writtenInjury
 	// beforeLastRecovery is the last value of injuries with a segment below the threshold.
 	injuries, beforeLastRecovery Injuries
 }
 
-func newInjuryTracker(capacity int) *injuryTracker {
+func newInjuryTracker(capacity int, getAssessor func() *ranking.Assessor) *injuryTracker {
 	return &injuryTracker{
-		capacity: capacity, earlyWrites: map[ids.SegmentID]record.View{},
+		capacity: capacity, getAssessor: getAssessor,
+		earlyWrites: map[ids.SegmentID]record.View{}, written: map[ids.SegmentID]writtenInjury{},
 		segments: map[ids.SegmentID]segmentFigures{}, changes: map[ids.SegmentID]segmentFigures{},
 	}
 }
@@ -161,6 +167,7 @@ func (tracker *injuryTracker) writeSegment(segment record.View) (hasRecovered bo
 	id := segment.GetID()
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
+	tracker.updateWrittenInjury(segment)
 	if tracker.assessor == nil {
 		// segment has passed the validation of NewView.
 		tracker.earlyWrites[id], _ = record.NewView(id, bytes.Clone(segment.GetBytes()))
@@ -179,6 +186,7 @@ func (tracker *injuryTracker) deleteSegment(id ids.SegmentID) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	delete(tracker.earlyWrites, id)
+	delete(tracker.written, id)
 	tracker.replaceFigures(id, segmentFigures{})
 }
 
@@ -203,7 +211,7 @@ func (tracker *injuryTracker) replaceFigures(id ids.SegmentID, figures segmentFi
 func (tracker *injuryTracker) getInjuries() (current, beforeLastRecovery Injuries, isComplete bool) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.injuries, tracker.beforeLastRecovery, tracker.segments != nil
+	return tracker.addWrittenInjuries(tracker.injuries), tracker.beforeLastRecovery, tracker.segments != nil
 }
 
 // trackWrite passes a write to the trackers of the scan in progress and of the last complete one.

@@ -36,7 +36,7 @@ func TestTrackerEqualsAFullScanWhileWritesInterleaveWithItsScan(t *testing.T) {
 		for index := range segmentCount {
 			writeRecord(ids.SegmentID{15: byte(index)})
 		}
-		tracker := newInjuryTracker(segmentCount)
+		tracker := newInjuryTracker(segmentCount, func() *ranking.Assessor { return assessor })
 		changeRecords := func() {
 			for range rapid.IntRange(0, 3).Draw(generator, "change count") {
 				if id := (ids.SegmentID{15: byte(random.IntN(segmentCount + 2))}); random.IntN(4) == 0 {
@@ -146,4 +146,36 @@ func TestInjuriesDoNotReachZeroAfterASecondLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHistogramHasTheSegmentsThatWritesInjure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		test := newRankingFixture(t)
+		damaged := test.loadSegments(2, 53, 100).ToSegment()
+		test.start()
+		checkHistogram := func(expected map[int]uint64) {
+			t.Helper()
+			summary, err := test.GetSummary(t.Context(), 0, Freshness{})
+			testcheck.RequireNoError(t, err)
+			injuries, _ := test.GetCurrentInjuries(summary)
+			for health, count := range injuries.HealthHistogram {
+				if count != expected[health] {
+					t.Fatalf("%d segments have health %d, expected %d", count, health, expected[health])
+				}
+			}
+		}
+		uploaded := test.loadSegments(1, 40, 100)
+		test.RecordWrite(0, uploaded, true)
+		checkHistogram(map[int]uint64{40: 1, 53: 2})
+		for number := range 3 {
+			damaged.Slots[number].Lost = true
+			test.RecordWrite(0, encodeView(t, damaged), true)
+		}
+		checkHistogram(map[int]uint64{40: 1, 50: 1, 53: 1})
+		test.RecordDeletion(0, uploaded.GetID())
+		test.checkBelowThreshold(1)
+		test.restoreSegment(2)
+		test.checkBelowThreshold(0)
+		test.checkScans(1, 2)
+	})
 }

@@ -26,7 +26,10 @@ func (checker *Checker) RecordWrite(shard ids.ShardID, segment record.View, mayN
 		return
 	}
 	term.queue.RecordDamage(segment.GetID())
-	if assessment := checker.GetAssessor().AssessRecordWithHolders(segment, &holders); assessment.Action.IsQueued() {
+	assessor := checker.GetAssessor()
+	assessment := assessor.AssessRecordWithHolders(segment, &holders)
+	term.trackInjury(segment, &holders, &assessor.Policy, &assessment)
+	if assessment.Action.IsQueued() {
 		term.queue.Offer(NewItem(segment, &assessment))
 	}
 }

@@ -213,7 +213,7 @@ var errScanOutdated = errors.New("the fleet has changed since the scan began")
 func (term *term) scanShard(ctx context.Context, spareCores chan struct{}, mayRestart func() bool) (*Summary, error) {
 	// Segments that the hook offers from here on survive CompleteScan.
 	term.queue.BeginScan()
-	tracker := newInjuryTracker(term.checker.config.QueueCapacity)
+	tracker := newInjuryTracker(term.checker.config.QueueCapacity, term.checker.GetAssessor)
 	term.scanTracker.Store(tracker)
 	tableScan := term.checker.getTable(term.shard).beginScan(term.checker.fleet.Get())
 	defer tableScan.end()

@@ -21,6 +21,12 @@ func validateOptionalName(description, name string) error {
 	return validateName(description, name)
 }
 
+// ValidateOwnerName accepts an empty name.
+func ValidateOwnerName(name string) error { return validateOptionalName("owner name", name) }
+
+// ValidateRegionName accepts an empty name.
+func ValidateRegionName(name string) error { return validateOptionalName("region name", name) }
+
 func (change *Change) validateAssignment(command *controlpb.AssignNodes) error {
 	if command.Region == nil && command.Owner == nil {
 		return newInvalidArgument("the command has neither a region nor an owner")
@@ -30,7 +36,7 @@ func (change *Change) validateAssignment(command *controlpb.AssignNodes) error {
 			return err
 		}
 	}
-	if err := validateOptionalName("owner name", command.GetOwner()); err != nil {
+	if err := ValidateOwnerName(command.GetOwner()); err != nil {
 		return err
 	}
 	if command.GetRegion() == "" {

@@ -79,10 +79,10 @@ func (change *Change) createJoinToken(command *controlpb.CreateJoinToken) error 
 	if err := validateDuration("join token lifetime", command.Lifetime); err != nil {
 		return err
 	}
-	if err := validateOptionalName("region name", command.Region); err != nil {
+	if err := ValidateRegionName(command.Region); err != nil {
 		return err
 	}
-	if err := validateOptionalName("owner name", command.Owner); err != nil {
+	if err := ValidateOwnerName(command.Owner); err != nil {
 		return err
 	}
 	if change.state.GetJoinToken(command.Digest) != nil {

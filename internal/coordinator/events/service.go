@@ -41,12 +41,14 @@ func (service *Service) Register(registrar grpc.ServiceRegistrar) {
 	pb.RegisterWebhooksServer(registrar, service)
 }
 
-// NewCollector returns the metric of the queue's length.
+// NewCollector returns the metric of the queue's length. A replica that is not current omits it.
 func (service *Service) NewCollector() prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "nimbara_webhook_pending_events",
-		Help: "Node events that the webhook has not accepted yet.",
-	}, func() float64 { return float64(service.State.CountPendingEvents()) })
+	description := prometheus.NewDesc("nimbara_webhook_pending_events", "Node events that the webhook has not accepted yet.", nil, nil)
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		if service.Group.CheckCurrent() == nil {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(service.State.CountPendingEvents()))
+		}
+	})
 }
 
 // SetWebhook implements eventpb.WebhooksServer.

@@ -170,6 +170,8 @@ func (service *inspectionService) FindAtRiskObjects(
 	if err != nil || len(index) == 0 {
 		return response, err
 	}
+	catalog := service.server.config.Catalog
+	getAccountName := func(account ids.AccountID) string { return catalog.GetAccount(account).GetName() }
 	response.NextCursor, err = metadata.ScanObjects(
 		snapshot,
 		request.GetCursor(),
@@ -177,10 +179,9 @@ func (service *inspectionService) FindAtRiskObjects(
 		func(object metadata.Object) error {
 			atRisk, err := assessObject(object, assessor, index)
 			if atRisk.GetSize() > 0 && atRisk.GetMinHealth() < threshold {
-				catalog := service.server.config.Catalog
 				bucket := catalog.GetBucket(object.Bucket)
 				atRisk.Bucket = bucket.GetName()
-				atRisk.Account = catalog.GetAccount(ids.AccountID(bucket.GetAccountId())).GetName()
+				atRisk.Account = getAccountName(ids.AccountID(bucket.GetAccountId()))
 				response.Objects = append(response.Objects, atRisk)
 			}
 			return err
@@ -189,7 +190,7 @@ func (service *inspectionService) FindAtRiskObjects(
 	if err != nil || len(response.NextCursor) > 0 {
 		return response, err
 	}
-	return response, index.countUploads(snapshot, response)
+	return response, index.countUploads(snapshot, getAccountName, response)
 }
 
 // assessObject reads the records of an object with several segments, which were

@@ -54,23 +54,37 @@ func (index riskIndex) findEntry(id ids.SegmentID) *riskEntry {
 }
 
 // countUploads sets the counts of unfinished uploads in response.
-func (index riskIndex) countUploads(store kv.Reader, response *shardpb.FindAtRiskObjectsResponse) error {
+func (index riskIndex) countUploads(
+	store kv.Reader, getAccountName func(ids.AccountID) string, response *shardpb.FindAtRiskObjectsResponse,
+) error {
+	countsByAccount := map[ids.AccountID]*shardpb.AccountUploads{}
 	return metadata.ScanUnfinishedUploads(store, func(upload metadata.UnfinishedUpload) error {
 		isAtRisk, isLost := false, false
+		var account ids.AccountID
 		err := upload.VisitSegments(store, func(view record.View) error {
 			if entry := index.findEntry(view.GetID()); entry != nil {
 				isAtRisk = true
+				account = view.GetAccount()
 				isLost = isLost || entry.retrievable < ids.RequiredPieces
 			}
 			return nil
 		})
-		if isAtRisk {
-			response.AtRiskUploadCount++
+		if err != nil || !isAtRisk {
+			return err
 		}
+		counts := countsByAccount[account]
+		if counts == nil {
+			counts = &shardpb.AccountUploads{Account: getAccountName(account)}
+			countsByAccount[account] = counts
+			response.AccountUploads = append(response.AccountUploads, counts)
+		}
+		response.AtRiskUploadCount++
+		counts.AtRiskCount++
 		if isLost {
 			response.LostUploadCount++
+			counts.LostCount++
 		}
-		return err
+		return nil
 	})
 }
 

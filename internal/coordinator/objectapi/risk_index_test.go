@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -50,6 +52,12 @@ func TestAtRiskPagesListEachInjuredObjectOnce(t *testing.T) {
 	}
 }
 
+type namedAccountCatalog struct{ Catalog }
+
+func (namedAccountCatalog) GetAccount(id ids.AccountID) *controlpb.Account {
+	return &controlpb.Account{Name: fmt.Sprint("account-", uint64(id))}
+}
+
 func TestAtRiskReportCountsUnfinishedUploads(t *testing.T) {
 	f := newFixture(t, 140)
 	for index, health := range []int{40, 80} {
@@ -60,10 +68,14 @@ func TestAtRiskReportCountsUnfinishedUploads(t *testing.T) {
 		})
 		f.expectError(err, nil)
 	}
+	f.config.Catalog = namedAccountCatalog{f.config.Catalog}
 	service := &inspectionService{server: f.Server}
 	page, err := service.FindAtRiskObjects(t.Context(), &shardpb.FindAtRiskObjectsRequest{HealthThreshold: 52})
 	f.expectError(err, nil)
 	if page.GetAtRiskUploadCount() != 1 || page.GetLostUploadCount() != 0 {
 		t.Errorf("the page is %v, expected 1 upload at risk and none lost", page)
+	}
+	if accounts := page.GetAccountUploads(); len(accounts) != 1 || accounts[0].Account != "account-1" || accounts[0].AtRiskCount != 1 {
+		t.Errorf("the uploads by account are %v, expected 1 of account-1", accounts)
 	}
 }

@@ -18,13 +18,13 @@ var notices = []Notice{
 	{
 		Fact: Exited, Name: "exited",
 		Meaning: "The exit is complete, and held pay is released when the period closes.",
-		Action:  "Stop the node and delete its data.",
+		Action:  "Once the node's status shows a payout address, stop the node and delete its data.",
 	},
 	{
 		Fact: Disqualified, Name: "disqualified",
 		Meaning: "The node has left the network. It gets no pieces and no storage pay, and held pay is forfeited.",
 		Action: "If its data is intact, keep it running and ask the network's operator to reinstate it. " +
-			"Otherwise delete its data and create a new node.",
+			"Otherwise, once its status shows a payout address, delete its data and create a new node.",
 	},
 	{
 		Fact: Suspended, Name: "suspended",
@@ -48,7 +48,7 @@ var notices = []Notice{
 	{
 		Fact: Unserving, Name: "unserving",
 		Meaning: "Too many reads fail or are too slow, so the node gets no new pieces. " +
-			"Its storage pay is deferred, and lost unless it recovers in time.",
+			"Unless most nodes failed together, its storage pay is deferred, and lost if it does not recover in time.",
 		Action: "Check the node's link, its send_limit and its disk. The state ends once reads succeed.",
 	},
 	{

@@ -78,17 +78,17 @@ func (record *Record) findSampleViolation(policy *Policy) string {
 			estimatedCount++
 		}
 	}
+	requestedCount := challengeCount - int64(sample.Size-sample.DisclosedCount)
 	switch {
 	case unprovenCount > policy.MaxUnprovenCount && estimatedCount*SampleSize > policy.MaxUnprovenCount*pieceCount,
 		// Repair can leave too few pieces to sample, which must not end a suspension.
 		record.Status == StatusSuspended && sample.PieceCount >= record.ExitPieceCount &&
 			unprovenCount > 0 && 2*unprovenCount >= challengeCount:
-		requestedCount := challengeCount - int64(sample.Size-sample.DisclosedCount)
 		return fmt.Sprintf("%d of %d requested pieces are unproven", unprovenCount, requestedCount)
 	case sample.IsLate && record.Score > maxExitScore:
 		return fmt.Sprintf("audit score is %.1f at its exit", record.Score.ToFloat())
 	default:
-		return findPieceRuleViolation(unprovenCount, pieceCount)
+		return findPieceRuleViolation(policy, unprovenCount, requestedCount, pieceCount)
 	}
 }
 

@@ -26,23 +26,39 @@ func (record *Record) findViolation(policy *Policy, scoreLimit Score, windowEnd 
 	// The largest count in the window is the denominator, so that a node does not
 	// violate a rule by shrinking.
 	var failedCount, pieceCount int64
+	hasPassedSinceFailure := false
 	for index := range record.Failures {
 		if failure := &record.Failures[index]; !failure.Cleared && windowEnd.Sub(failure.Time) <= FailureWindow {
 			failedCount++
 			pieceCount = max(pieceCount, failure.PieceCount)
+			hasPassedSinceFailure = hasPassedSinceFailure || record.LastPassAt >= failure.Time
 		}
 	}
 	// An exit can remove most pieces before the first failure.
 	if policy.FeatureVersion >= feature.Version4 || failedCount <= maxExitFailureCount {
 		pieceCount = max(pieceCount, record.ExitPieceCount)
 	}
-	return findPieceRuleViolation(failedCount, pieceCount)
+	checkedCount := failedCount
+	if hasPassedSinceFailure {
+		checkedCount = 0
+	}
+	return findPieceRuleViolation(policy, failedCount, checkedCount, pieceCount)
 }
 
-func findPieceRuleViolation(failedCount, pieceCount int64) string {
+// findPieceRuleViolation takes the number of checks that failedCount is a part of, or 0 if it is not recorded.
+func findPieceRuleViolation(policy *Policy, failedCount, checkedCount, pieceCount int64) string {
 	for _, rule := range pieceRules {
-		if failedCount >= rule.minimumCount && failedCount*rule.divisor >= pieceCount {
-			return fmt.Sprintf("%d of %d pieces failed", failedCount, max(pieceCount, failedCount))
+		if failedCount < rule.minimumCount || failedCount*rule.divisor < pieceCount {
+			continue
+		}
+		heldCount := max(pieceCount, failedCount)
+		switch {
+		case policy.FeatureVersion < feature.Version5:
+			return fmt.Sprintf("%d of %d pieces failed", failedCount, heldCount)
+		case checkedCount < failedCount:
+			return fmt.Sprintf("%d of the checked pieces failed (a sample of the %d held)", failedCount, heldCount)
+		default:
+			return fmt.Sprintf("%d of the last %d checked pieces failed (a sample of the %d held)", failedCount, checkedCount, heldCount)
 		}
 	}
 	return ""

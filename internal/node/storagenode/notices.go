@@ -2,7 +2,9 @@ package storagenode
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/node/piecestore"
 	"github.com/nimbara/nimbara/proto/nodepb"
@@ -17,10 +19,26 @@ type Notice struct {
 	Action  string `json:"action"`
 }
 
+var payoutAddressNotice = Notice{
+	Name:    "no_payout_address",
+	Meaning: "The node has unpaid earnings. Only its key, which is in its data directory, can set their payout address.",
+	Action:  `Do not delete its data yet. Run "nimbara-node configure --payout-address", and restart the node.`,
+}
+
+// lacksPayoutAddress reports whether the owner of a node that is leaving or has left loses earnings by deleting it.
+func lacksPayoutAddress(state fleet.State, earnings *nodepb.Earnings) bool {
+	isLeaving := state == fleet.StateExiting || state == fleet.StateExited || state == fleet.StateDisqualified
+	hasUnpaidEarnings := earnings.GetBalanceMicrounits()+earnings.GetHeldMicrounits()+earnings.GetPeriodMicrounits() > 0
+	return isLeaving && hasUnpaidEarnings && earnings.GetPayoutAddress() == ""
+}
+
 func listNotices(reply *nodepb.GetStatusResponse, allocationBytes int64) []Notice {
 	notices := []Notice{}
 	for _, notice := range reply.GetNotices() {
 		notices = append(notices, Notice{notice.Name, notice.Reason, notice.Meaning, notice.Action})
+	}
+	if lacksPayoutAddress(fleet.State(reply.GetState()), reply.GetEarnings()) {
+		notices = slices.Insert(notices, 0, payoutAddressNotice)
 	}
 	if notice := checkAllocation(allocationBytes, reply.GetMinimumFreeBytes()); notice != nil {
 		notices = append(notices, *notice)

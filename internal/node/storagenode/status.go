@@ -39,6 +39,8 @@ type Status struct {
 	// NetworkStatus is nil, and NetworkError says why, if no coordinator answered.
 	*NetworkStatus
 	NetworkError string `json:"network_error,omitempty"`
+	// isRefused holds if NetworkError is a coordinator's decision about the node.
+	isRefused bool
 }
 
 // NetworkStatus is the coordinators' record of a node.
@@ -162,6 +164,7 @@ func (m *member) buildStatus(ctx context.Context, current *session, local snapsh
 	reply, err := m.fetchRecord(ctx, current)
 	if err != nil {
 		result.NetworkError = err.Error()
+		result.isRefused = isRefusal(err)
 		return result
 	}
 	result.NetworkStatus = convertNetworkStatus(reply)

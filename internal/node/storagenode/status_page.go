@@ -91,6 +91,9 @@ func writeStatusPage(writer io.Writer, status Status) {
 		if row.isProblem {
 			attributes = ` class="problem"`
 		}
+		if row.detail != "" {
+			attributes += ` title="` + html.EscapeString(row.detail) + `"`
+		}
 		fmt.Fprintf(
 			writer,
 			"<tr%s><th scope=\"row\">%s</th><td>%s</td></tr>\n",

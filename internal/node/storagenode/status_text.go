@@ -14,6 +14,8 @@ import (
 // statusRow is one line of the text form, and one row of the status page.
 type statusRow struct {
 	label, value string
+	// detail is the technical cause of value, or empty. The page shows it only as a tooltip.
+	detail string
 	// isProblem holds for a condition that costs the owner pieces or pay.
 	isProblem bool
 }
@@ -36,6 +38,9 @@ func (status Status) String() string {
 	var text strings.Builder
 	for _, row := range status.listRows() {
 		fmt.Fprintf(&text, "%-14s %s\n", row.label, row.value)
+		if row.detail != "" {
+			fmt.Fprintf(&text, "%-14s %s\n", "Cause", row.detail)
+		}
 	}
 	return text.String()
 }
@@ -72,10 +77,14 @@ func (status Status) listRows() statusRows {
 			"%s in %d pieces", formatBytes(space.PieceBytes-space.TrashBytes), space.PieceCount-space.TrashCount)
 		rows.addRow("Trash", "%s in %d pieces", formatBytes(space.TrashBytes), space.TrashCount)
 	}
-	if status.NetworkStatus == nil {
-		rows.addRow("State", "unknown: %s", status.NetworkError)
-	} else {
+	switch {
+	case status.NetworkStatus != nil:
 		status.addNetworkRows(&rows)
+	case status.isRefused:
+		rows.addRow("State", "unknown: %s", status.NetworkError)
+	default:
+		rows = append(rows, statusRow{label: "State", detail: status.NetworkError, value: "unknown: no coordinator can answer now. " +
+			"Keep the node running, and check its internet connection if this lasts."})
 	}
 	return rows
 }
@@ -86,7 +95,8 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	for _, notice := range network.Notices {
 		notice.addRows(rows)
 	}
-	if !slices.Contains([]fleet.State{fleet.StateOnline, fleet.StateExiting, fleet.StateExited}, fleet.State(network.State)) {
+	needsPayoutAddress := slices.Contains(network.Notices, payoutAddressNotice)
+	if needsPayoutAddress || !slices.Contains([]fleet.State{fleet.StateOnline, fleet.StateExiting, fleet.StateExited}, fleet.State(network.State)) {
 		rows.markProblems(stateIndex)
 	}
 	rows.addRow("Region", "%s", network.Region)
@@ -111,7 +121,9 @@ func (network *NetworkStatus) addNetworkRows(rows *statusRows) {
 	for _, record := range network.FailedAudits {
 		rows.addRow("Failed audit", "%s", record)
 	}
-	if network.State == string(fleet.StateExited) {
+	if network.State == string(fleet.StateExited) && needsPayoutAddress {
+		rows.addRow("Exit", "complete; keep the node until it has a payout address")
+	} else if network.State == string(fleet.StateExited) {
 		rows.addRow("Exit", "complete; the node can be stopped and its data deleted")
 	} else if exit := network.Exit; exit != nil {
 		remaining := fmt.Sprint(exit.RemainingPieceCount)

@@ -28,6 +28,9 @@ type RiskTotals struct {
 	AtRiskObjects int    `json:"at_risk_objects"`
 	AtRiskBytes   uint64 `json:"at_risk_bytes"`
 	LostObjects   int    `json:"lost_objects"`
+	// AtRiskUploads counts the unfinished uploads at risk, and UnreadableUploads those of them that are lost.
+	AtRiskUploads     int `json:"at_risk_uploads"`
+	UnreadableUploads int `json:"unreadable_uploads"`
 }
 
 // AccountRisk has the totals of one account.
@@ -57,9 +60,6 @@ type RiskReport struct {
 	Accounts []AccountRisk `json:"accounts"`
 	// Objects has the worst ones, worst first.
 	Objects []ObjectRisk `json:"objects"`
-	// AtRiskUploads counts the unfinished uploads at risk, and UnreadableUploads those of them that are lost.
-	AtRiskUploads     int `json:"at_risk_uploads"`
-	UnreadableUploads int `json:"unreadable_uploads"`
 	// UnreportedNodes is Status.UnreportedNodes at the start of the scan. Unless it is 0, more may be at risk.
 	UnreportedNodes int `json:"unreported_nodes"`
 }
@@ -95,8 +95,7 @@ func (client *Client) FindAtRisk(ctx context.Context, query RiskQuery) (RiskRepo
 	}
 	addPage := func(page *shardpb.FindAtRiskObjectsResponse) {
 		report.addObjects(page.GetObjects(), query)
-		report.AtRiskUploads += int(page.GetAtRiskUploadCount())
-		report.UnreadableUploads += int(page.GetLostUploadCount())
+		report.addUploads(page)
 	}
 	err = scanShards(ctx, client, shardpb.InspectionClient.FindAtRiskObjects, newRequest, addPage)
 	return report, err
@@ -107,6 +106,27 @@ func (totals *RiskTotals) addObject(object ObjectRisk) {
 	totals.AtRiskBytes += object.Size
 	if object.Lost {
 		totals.LostObjects++
+	}
+}
+
+// findOrAddAccount returns a pointer that is valid until the next call.
+func (report *RiskReport) findOrAddAccount(name string) *AccountRisk {
+	index, isListed := slices.BinarySearchFunc(report.Accounts, name, func(account AccountRisk, name string) int {
+		return cmp.Compare(account.Account, name)
+	})
+	if !isListed {
+		report.Accounts = slices.Insert(report.Accounts, index, AccountRisk{Account: name})
+	}
+	return &report.Accounts[index]
+}
+
+func (report *RiskReport) addUploads(page *shardpb.FindAtRiskObjectsResponse) {
+	report.AtRiskUploads += int(page.GetAtRiskUploadCount())
+	report.UnreadableUploads += int(page.GetLostUploadCount())
+	for _, counts := range page.GetAccountUploads() {
+		account := report.findOrAddAccount(counts.GetAccount())
+		account.AtRiskUploads += int(counts.GetAtRiskCount())
+		account.UnreadableUploads += int(counts.GetLostCount())
 	}
 }
 
@@ -123,17 +143,7 @@ func (report *RiskReport) addObjects(objects []*shardpb.AtRiskObject, query Risk
 			MinRetrievable: found.GetMinRetrievable(),
 			Lost:           found.GetMinRetrievable() < ids.RequiredPieces,
 		}
-		index, isListed := slices.BinarySearchFunc(
-			report.Accounts,
-			object.Account,
-			func(account AccountRisk, name string) int {
-				return cmp.Compare(account.Account, name)
-			},
-		)
-		if !isListed {
-			report.Accounts = slices.Insert(report.Accounts, index, AccountRisk{Account: object.Account})
-		}
-		report.Accounts[index].addObject(object)
+		report.findOrAddAccount(object.Account).addObject(object)
 		report.addObject(object)
 		if query.Account == "" || query.Account == object.Account {
 			report.Objects = append(report.Objects, object)

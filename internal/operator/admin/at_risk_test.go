@@ -18,8 +18,8 @@ func TestAtRiskReportCountsAllObjectsAndListsTheWorst(t *testing.T) {
 		RiskQuery{ObjectLimit: 2},
 	)
 
-	expectedAccounts := []AccountRisk{{"first", RiskTotals{1, 2, 0}}, {"second", RiskTotals{2, 5, 1}}}
-	if report.RiskTotals != (RiskTotals{3, 7, 1}) || !reflect.DeepEqual(report.Accounts, expectedAccounts) {
+	expectedAccounts := []AccountRisk{{"first", RiskTotals{1, 2, 0, 0, 0}}, {"second", RiskTotals{2, 5, 1, 0, 0}}}
+	if report.RiskTotals != (RiskTotals{3, 7, 1, 0, 0}) || !reflect.DeepEqual(report.Accounts, expectedAccounts) {
 		t.Errorf("report is %+v, expected 3 objects in accounts %+v", report, expectedAccounts)
 	}
 	if len(report.Objects) != 2 || !report.Objects[0].Lost || report.Objects[1].Key != "degraded" {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/release"
@@ -60,6 +61,9 @@ func (client *Client) PlanSettings(ctx context.Context, snapshot *Fleet, overrid
 func (snapshot *Fleet) planSettings(
 	overrides map[string]string, pendingAges map[ids.NodeAlias]time.Duration,
 ) (*Change, error) {
+	if err := settings.CheckOverrides(overrides, feature.Latest); err != nil {
+		return nil, err
+	}
 	values, err := snapshot.view.Settings.WithOverrides(overrides)
 	if err != nil {
 		return nil, err
@@ -95,6 +99,8 @@ func (snapshot *Fleet) planSettings(
 	// A smaller fleet has never stored an object, so it is still being set up.
 	if len(snapshot.Members) >= ids.MinimumCommitPieces {
 		change.addDurabilityHazards(snapshot.view.Settings, values)
+		change.addDetectionHazard(snapshot.view.Settings, values)
+		change.addRepairRateHazard(snapshot.view.Settings, values)
 	}
 	if len(listRaisedSettings(snapshot.view.Settings, values, maxSafeOfflineTimeout, settings.NodeOfflineTimeout)) > 0 {
 		change.addHazard("failed nodes would count as online for %s, so repair would wait and audits could disqualify them",

@@ -17,6 +17,7 @@ type NodeAudit struct {
 	NodeID        ids.NodeID    `json:"node_id"`
 	Alias         ids.NodeAlias `json:"alias"`
 	State         fleet.State   `json:"state"`
+	Facts         fleet.Facts   `json:"-"`
 	Offline       bool          `json:"offline"`
 	Region        string        `json:"region"`
 	Address       string        `json:"address"`
@@ -39,6 +40,20 @@ type NodeAudit struct {
 	Verdict  *AuditVerdict  `json:"verdict"`
 	Owed     []PendingAudit `json:"owed"`
 	Failures []AuditFailure `json:"failures"`
+}
+
+// DescribePay returns the effect of the node's facts on its storage pay.
+func (report NodeAudit) DescribePay() string {
+	switch {
+	case report.Facts.IsPayDeferred():
+		return "pay deferred"
+	case !report.Paid:
+		return "not paid"
+	case report.Facts.HasAny(fleet.Unserving):
+		return "paid, because most nodes failed together"
+	default:
+		return "paid"
+	}
 }
 
 // AuditVerdict is the last suspension, reinstatement or disqualification.
@@ -97,6 +112,7 @@ func convertNodeAudit(node *auditpb.NodeAudit) (NodeAudit, error) {
 		NodeID:        id,
 		Alias:         ids.NodeAlias(node.Alias),
 		State:         facts.Summarize(),
+		Facts:         facts,
 		Offline:       facts.MatchesState(fleet.StateOffline),
 		Region:        node.Region,
 		Address:       node.Address,

@@ -52,6 +52,11 @@ type Member struct {
 	isRetired    bool
 }
 
+// IsUnreported holds for a node that counts as reachable only because it has not timed out under the current control leader.
+func (member Member) IsUnreported() bool {
+	return member.Heartbeat == nil && member.Facts.IsReachable() && !member.Facts.IsFinal()
+}
+
 // Profile identifies a node's owner and program. The node states Contact, PayoutAddress and Version itself.
 type Profile struct {
 	Contact       string `json:"contact"`

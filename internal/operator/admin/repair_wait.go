@@ -65,6 +65,9 @@ func (sources *statusSources) listWaitingSegments(repair *RepairStatus) []Waitin
 				waiting.SegmentCount += report.WaitReasonCounts[index]
 			}
 		}
+		if reason == WaitBandwidthLimit && sources.workers.GetIsEmergency() {
+			waiting.Description = "are queued behind " + settings.RepairEmergencyBandwidthLimit.GetName()
+		}
 		if waiting.SegmentCount > 0 {
 			list = append(list, waiting)
 		}
@@ -73,7 +76,7 @@ func (sources *statusSources) listWaitingSegments(repair *RepairStatus) []Waitin
 }
 
 func (sources *statusSources) getQueueWaitReason(repair *RepairStatus) WaitReason {
-	workers := sources.workers
+	workers := sources.workers.GetWorkers()
 	isWorking := func(worker *repairpb.WorkerReport) bool { return worker.WorkShare > 0 }
 	isAtLimit := func(worker *repairpb.WorkerReport) bool {
 		return worker.Bottleneck == repairpb.Bottleneck_BOTTLENECK_CAP
@@ -89,6 +92,25 @@ func (sources *statusSources) getQueueWaitReason(repair *RepairStatus) WaitReaso
 		return WaitBandwidthLimit
 	default:
 		return WaitQueued
+	}
+}
+
+// GetLimitName returns the name of the setting that BandwidthLimit is from.
+func (repair *RepairStatus) GetLimitName() string {
+	if repair.IsEmergency {
+		return settings.RepairEmergencyBandwidthLimit.GetName()
+	}
+	return settings.RepairBandwidthLimit.GetName()
+}
+
+// addBandwidthLimit requires Repair.
+func (status *Status) addBandwidthLimit(values settings.Values, isEmergency bool) {
+	repair := status.Repair
+	repair.IsEmergency = isEmergency
+	repair.BandwidthLimit = bandwidth.GetLimit(values, isEmergency)
+	if repair.BandwidthLimit > 0 {
+		repair.MinSecondsToSafe = new(float64(repair.InjuredBytes) / float64(repair.BandwidthLimit))
+		status.addBandwidthAlert(values)
 	}
 }
 

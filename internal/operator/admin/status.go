@@ -82,7 +82,11 @@ type RepairStatus struct {
 	InjuredBytes uint64 `json:"injured_bytes"`
 	// InjuredAgeSeconds is the mean age of the shards' parts of InjuredBytes, weighted by their bytes.
 	InjuredAgeSeconds float64 `json:"-"`
-	// MinSecondsToSafe is InjuredBytes at repair.bandwidth_limit, or nil without a limit.
+	// BandwidthLimit is the limit in force in bytes per second, or 0 if there is none or the settings are unknown.
+	BandwidthLimit int64 `json:"bandwidth_limit"`
+	// IsEmergency holds while that is repair.emergency_bandwidth_limit.
+	IsEmergency bool `json:"emergency"`
+	// MinSecondsToSafe is InjuredBytes at BandwidthLimit, or nil without a limit.
 	MinSecondsToSafe *float64 `json:"min_seconds_to_safe"`
 	// Waiting divides the segments below repair.threshold by cause.
 	Waiting []WaitingSegments `json:"waiting"`
@@ -105,7 +109,7 @@ type statusSources struct {
 	audit          *auditpb.AuditStatus
 	auditErr       error
 	gateways       *controlpb.GatewayList
-	workers        []*repairpb.WorkerReport
+	workers        *repairpb.ListWorkersResponse
 	objectCount    *uint64
 	delivery       *eventpb.WebhookStatus
 	reconciliation *restorepb.Progress
@@ -218,9 +222,8 @@ func composeStatus(sources statusSources) Status {
 	}
 	if sources.settings != nil {
 		status.addPauseAlerts(*sources.settings)
-		if limit := settings.RepairBandwidthLimit.Get(*sources.settings); limit > 0 && status.Repair != nil {
-			status.Repair.MinSecondsToSafe = new(float64(status.Repair.InjuredBytes) / float64(limit))
-			status.addBandwidthAlert(*sources.settings)
+		if status.Repair != nil {
+			status.addBandwidthLimit(*sources.settings, sources.workers.GetIsEmergency())
 		}
 	}
 	status.addCoordinatorAlerts(sources.coordinators)
@@ -229,7 +232,7 @@ func composeStatus(sources statusSources) Status {
 	status.addReconciliationAlert(sources.reconciliation, sources.nodes)
 	status.addBackup(sources)
 	status.addGatewayAlerts(sources.gateways)
-	status.addWorkers(sources.workers)
+	status.addWorkers(sources.workers.GetWorkers())
 	status.addWebhookAlert(sources.delivery)
 	status.sortAlerts()
 	return status
@@ -309,7 +312,7 @@ func (status *Status) addNodes(response *adminpb.ListNodesResponse) {
 
 func countUnreportedNodes(members []Member) (count int) {
 	for _, member := range members {
-		if member.Heartbeat == nil && member.Facts.IsHealthy() {
+		if member.IsUnreported() && member.Facts.IsHealthy() {
 			count++
 		}
 	}

@@ -18,10 +18,10 @@ type WorkerStatus struct {
 }
 
 // fetchWorkers returns nil after an error. Another alert reports an unavailable control leader.
-func (client *Client) fetchWorkers(ctx context.Context) []*repairpb.WorkerReport {
+func (client *Client) fetchWorkers(ctx context.Context) *repairpb.ListWorkersResponse {
 	response, _ := callControl(ctx, client, repairpb.NewWorkerServiceClient,
 		repairpb.WorkerServiceClient.ListWorkers, &repairpb.ListWorkersRequest{})
-	return response.GetWorkers()
+	return response
 }
 
 func (status *Status) addWorkers(reports []*repairpb.WorkerReport) {

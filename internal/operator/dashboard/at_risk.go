@@ -69,6 +69,8 @@ type atRiskView struct {
 	ShowsOnlyLost bool
 	// Account is empty for all accounts.
 	Account string
+	// Totals are those of Account.
+	Totals admin.RiskTotals
 	pagination
 	OmittedAccountCount int
 	// OmittedObjectCount counts the matching objects that are on no page.
@@ -143,23 +145,24 @@ func (dashboard *Dashboard) serveAtRisk(response http.ResponseWriter, request *h
 }
 
 func (view *atRiskView) setReport(report admin.RiskReport, requestedPage string) {
-	totals := report.GetTotals(view.Account)
-	objectCount := totals.AtRiskObjects
+	view.Totals = report.GetTotals(view.Account)
+	objectCount := view.Totals.AtRiskObjects
 	if view.ShowsOnlyLost {
-		objectCount = totals.LostObjects
+		objectCount = view.Totals.LostObjects
 	}
 	isOmitted := func(account string, hasLoss bool) bool {
 		return view.ShowsOnlyLost && !hasLoss || view.Account != "" && view.Account != account
 	}
 	report.Accounts = slices.DeleteFunc(slices.Clone(report.Accounts), func(account admin.AccountRisk) bool {
-		return isOmitted(account.Account, account.LostObjects > 0)
+		return isOmitted(account.Account, account.LostObjects+account.UnreadableUploads > 0)
 	})
 	report.Objects = slices.DeleteFunc(slices.Clone(report.Objects), func(object admin.ObjectRisk) bool {
 		return isOmitted(object.Account, object.Lost)
 	})
 	slices.SortStableFunc(report.Accounts, func(left, right admin.AccountRisk) int {
 		return cmp.Or(
-			cmp.Compare(right.LostObjects, left.LostObjects), cmp.Compare(right.AtRiskObjects, left.AtRiskObjects),
+			cmp.Compare(right.LostObjects+right.UnreadableUploads, left.LostObjects+left.UnreadableUploads),
+			cmp.Compare(right.AtRiskObjects+right.AtRiskUploads, left.AtRiskObjects+left.AtRiskUploads),
 		)
 	})
 	view.OmittedAccountCount = max(len(report.Accounts)-maxListedAccounts, 0)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/browsertest"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
@@ -73,10 +74,10 @@ func TestBrowserShowsUnknownHealthAfterARestart(t *testing.T) {
 }
 
 func TestBrowserListsTheObjectsOfOneAccountOnAPhone(t *testing.T) {
-	report := admin.RiskReport{AtRiskUploads: 3, UnreadableUploads: 2, RiskTotals: admin.RiskTotals{AtRiskObjects: 500}}
+	report := admin.RiskReport{RiskTotals: admin.RiskTotals{AtRiskObjects: 500, AtRiskUploads: 6, UnreadableUploads: 4}}
 	for _, account := range []string{"other", "second"} {
 		report.Accounts = append(report.Accounts,
-			admin.AccountRisk{Account: account, RiskTotals: admin.RiskTotals{AtRiskObjects: 250}})
+			admin.AccountRisk{Account: account, RiskTotals: admin.RiskTotals{AtRiskObjects: 250, AtRiskUploads: 3, UnreadableUploads: 2}})
 		for index := range 250 {
 			report.Objects = append(report.Objects, admin.ObjectRisk{Account: account, Bucket: "b", Key: fmt.Sprint(index)})
 		}
@@ -106,4 +107,13 @@ func TestBrowserRecoversANodePageAfterALossOfQuorum(t *testing.T) {
 	checkVisibleText(t, readVisibleText(t, dashboard, "/nodes/000000"), "raw cause", "the coordinators do not answer")
 	remainingFailures.Store(2)
 	checkVisibleText(t, readVisibleText(t, dashboard, "/nodes/000000"), "Error", "wrong share")
+}
+
+func TestBrowserAccountsForEveryNodeOfARegionOnAPhone(t *testing.T) {
+	overview := newStormOverview(t, 24, 0)
+	overview.Members[2].Facts = fleet.Suspended
+	overview.Members[2].State = fleet.StateSuspended
+	overview.Members[10].Heartbeat = nil
+	text := strings.Join(strings.Fields(readVisibleText(t, newScannedDashboard(t, overview, admin.RiskReport{}), "/")), " ")
+	checkContent(t, "the visible text", text, "online offline other", "region-2 1 0 2", "All regions 18 3 3")
 }

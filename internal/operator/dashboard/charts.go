@@ -28,6 +28,7 @@ const (
 	severityWarning  severity = "warning"
 	severityUrgent   severity = "urgent"
 	severityCritical severity = "critical"
+	severityUnknown  severity = "unknown"
 )
 
 // thresholds are the health values below which each severity begins.
@@ -72,8 +73,8 @@ type marker struct {
 }
 
 // newHistogramChart uses a logarithmic scale, on which one endangered segment stays
-// visible beside a billion healthy ones.
-func newHistogramChart(counts []uint64, limits thresholds) (chart histogramChart) {
+// visible beside a billion healthy ones. No bar has severityNone if unreportedCount failed nodes could change that.
+func newHistogramChart(counts []uint64, limits thresholds, unreportedCount int) (chart histogramChart) {
 	// A count of 1 is drawn half a decade above the axis.
 	const baseDecades = 0.5
 	decadeCount := max(1, math.Ceil(math.Log10(float64(slices.Max(counts)))))
@@ -83,9 +84,13 @@ func newHistogramChart(counts []uint64, limits thresholds) (chart histogramChart
 	for health, count := range counts {
 		if count > 0 {
 			height := getHeight(math.Log10(float64(count)))
+			barSeverity := limits.classifyHealth(health)
+			if barSeverity == severityNone && health-unreportedCount < limits.Repair {
+				barSeverity = severityUnknown
+			}
 			chart.Bars = append(chart.Bars, bar{
 				X: float64(health) * barPitch, Y: histogramHeight - height, Height: height,
-				Health: health, Count: count, Severity: limits.classifyHealth(health),
+				Health: health, Count: count, Severity: barSeverity,
 			})
 		}
 		if health%10 == 0 {

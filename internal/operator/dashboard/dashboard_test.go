@@ -47,7 +47,7 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 				HealthHistogram: histogram,
 			},
 			Repair: &admin.RepairStatus{
-				Queued: 1000, InjuredBytes: 3e9, BytesRead: repairBytes,
+				Queued: 1000, InjuredBytes: 3e9, BytesRead: repairBytes, BandwidthLimit: 50e6,
 				Waiting: []admin.WaitingSegments{{Reason: admin.WaitQueued, SegmentCount: 1000}},
 			},
 			Nodes:        map[fleet.State]int{},
@@ -60,9 +60,10 @@ func newStormOverview(t testing.TB, nodeCount int, repairBytes uint64) admin.Ove
 	}
 	for index := range nodeCount {
 		member := admin.Member{
-			Alias:   ids.NodeAlias(index),
-			Region:  fmt.Sprintf("region-%d", index%8),
-			Address: fmt.Sprintf("host-%d:7777", index),
+			Alias:     ids.NodeAlias(index),
+			Region:    fmt.Sprintf("region-%d", index%8),
+			Address:   fmt.Sprintf("host-%d:7777", index),
+			Heartbeat: &admin.Heartbeat{},
 		}
 		binary.BigEndian.PutUint32(member.NodeID[:], uint32(index))
 		if index%8 == 0 {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
@@ -23,8 +22,9 @@ const (
 type sample struct {
 	time time.Time
 	// isKnown is false if the poll returned no segment health. The remaining fields are then 0.
-	isKnown        bool
-	belowThreshold uint64
+	isKnown            bool
+	belowThreshold     uint64
+	hasUnreportedNodes bool
 	// repairBytes is the total read and written since the cluster was created.
 	repairBytes uint64
 	conditions  repairConditions
@@ -46,11 +46,10 @@ func (samples history) withOverview(overview admin.Overview, now time.Time) hist
 	if overview.Segments != nil {
 		added.isKnown = true
 		added.belowThreshold = overview.Segments.BelowThreshold
+		added.hasUnreportedNodes = overview.UnreportedNodes > 0
 		added.repairBytes = overview.Repair.BytesRead + overview.Repair.BytesWritten
 		added.conditions.isRunning = slices.ContainsFunc(overview.Repair.Waiting, isBeingRepaired)
-		if overview.Settings != nil {
-			added.conditions.bandwidthLimit = settings.RepairBandwidthLimit.Get(*overview.Settings)
-		}
+		added.conditions.bandwidthLimit = overview.Repair.BandwidthLimit
 	}
 	recent := slices.DeleteFunc(slices.Clone(samples), func(old sample) bool {
 		return now.Sub(old.time) > historyWindow
@@ -62,9 +61,9 @@ func isBeingRepaired(waiting admin.WaitingSegments) bool {
 	return waiting.Reason == admin.WaitQueued || waiting.Reason == admin.WaitBandwidthLimit
 }
 
-// getBacklog returns NaN if sample index is unknown.
+// getBacklog returns NaN if sample index is unknown, or has a backlog of 0 that is unconfirmed.
 func (samples history) getBacklog(index int) float64 {
-	if !samples[index].isKnown {
+	if polled := samples[index]; !polled.isKnown || polled.hasUnreportedNodes && polled.belowThreshold == 0 {
 		return math.NaN()
 	}
 	return float64(samples[index].belowThreshold)

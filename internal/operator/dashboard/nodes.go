@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,14 +25,20 @@ var errNodeUnavailable = errors.New("the state of this node is unknown, because 
 type nodeFilter struct {
 	Region string
 	State  fleet.State
-	// Search is a prefix of the node ID or a part of the address, in lowercase.
+	// Search is a prefix of the node ID or a part of the address or the owner, in lowercase.
 	Search string
 }
 
 func (filter nodeFilter) matchesMember(member admin.Member) bool {
 	return (filter.Region == "" || filter.Region == member.Region) &&
-		(filter.State == "" || member.Facts.MatchesState(filter.State)) &&
-		(filter.Search == "" || strings.Contains(strings.ToLower(member.Address), filter.Search) || strings.HasPrefix(member.NodeID.String(), filter.Search))
+		(filter.State == "" || slices.Contains(listMemberStates(member), filter.State)) &&
+		(filter.Search == "" || filter.matchesSearch(member))
+}
+
+func (filter nodeFilter) matchesSearch(member admin.Member) bool {
+	return strings.Contains(strings.ToLower(member.Address), filter.Search) ||
+		strings.Contains(strings.ToLower(member.Owner), filter.Search) ||
+		strings.HasPrefix(member.NodeID.String(), filter.Search)
 }
 
 type nodeListView struct {
@@ -40,13 +47,30 @@ type nodeListView struct {
 	Regions    []regionRow
 	Members    []admin.Member
 	MatchCount int
+	// UnreportedNodes is that of admin.Status.
+	UnreportedNodes int
 	pagination
+}
+
+type nodeView struct {
+	admin.NodeAudit
+	States       []fleet.State
+	IsUnreported bool
+}
+
+// newNodeView takes the node's heartbeat from the last poll, and calls the node unreported unless that is current.
+func (latest *snapshot) newNodeView(report admin.NodeAudit) nodeView {
+	hasReported := latest.checkCurrent() == nil && slices.ContainsFunc(latest.overview.Members, func(member admin.Member) bool {
+		return member.NodeID == report.NodeID && member.Heartbeat != nil
+	})
+	isUnreported := !hasReported && admin.Member{Facts: report.Facts}.IsUnreported()
+	return nodeView{NodeAudit: report, States: listStates(report.State, report.Offline, isUnreported), IsUnreported: isUnreported}
 }
 
 func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request *http.Request) {
 	latest := dashboard.latest.Load()
 	query := request.URL.Query()
-	view := nodeListView{States: fleet.States, Regions: listRegions(latest.overview.Members), nodeFilter: nodeFilter{
+	view := nodeListView{States: displayedStates, Regions: listRegions(latest.overview.Members), nodeFilter: nodeFilter{
 		Region: query.Get("region"),
 		State:  fleet.State(query.Get("state")),
 		Search: strings.ToLower(strings.TrimSpace(query.Get("search"))),
@@ -58,6 +82,7 @@ func (dashboard *Dashboard) serveNodeList(response http.ResponseWriter, request 
 		}
 	}
 	view.MatchCount = len(matches)
+	view.UnreportedNodes = latest.overview.UnreportedNodes
 	view.Members, view.pagination = selectPage(matches, nodesPerPage, query.Get("page"))
 	data := latest.newPage("Nodes")
 	data.RefreshSeconds = nodeRefreshSeconds
@@ -75,7 +100,8 @@ func (dashboard *Dashboard) serveNode(response http.ResponseWriter, request *htt
 	report, err := dashboard.config.GetNodeAudit(ctx, request.PathValue("node"))
 	switch {
 	case err == nil:
-		data := page{Title: "Node", ReceivedAt: time.Now(), RefreshSeconds: nodeRefreshSeconds, Content: report}
+		data := page{Title: "Node", ReceivedAt: time.Now(), RefreshSeconds: nodeRefreshSeconds}
+		data.Content = dashboard.latest.Load().newNodeView(report)
 		writePage(response, http.StatusOK, "node.html", data)
 	case errors.Is(err, controlerror.ErrNotFound), errors.Is(err, rpcerror.ErrInvalidArgument):
 		writePage(response, http.StatusNotFound, "node.html", page{Title: "Node", Error: err})

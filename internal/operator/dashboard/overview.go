@@ -47,14 +47,16 @@ type tile struct {
 type regionRow struct {
 	Name      string
 	NodeCount int
-	// Cells is parallel to fleet.States.
+	// OtherCount counts the nodes that are in no essential cell.
+	OtherCount int
+	// Cells is parallel to displayedStates.
 	Cells []stateCell
 }
 
 // stateCell is the nodes of one state in a region, and their section of a bar of width 100.
 type stateCell struct {
 	State fleet.State
-	// Count follows fleet.Facts.MatchesState, so the counts of a row may overlap.
+	// Count follows listMemberStates, so the counts of a row may overlap.
 	Count int
 	// IsEssential holds for the columns that a narrow screen shows.
 	IsEssential   bool
@@ -101,10 +103,12 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 	if bytesPerSecond := samples.getRepairRate(len(samples) - 1); !math.IsNaN(bytesPerSecond) {
 		rate = formatRate(bytesPerSecond)
 	}
-	rateLimit := float64(settings.RepairBandwidthLimit.Get(values))
+	rateLimit := float64(repair.BandwidthLimit)
 	rateDetail := "no cap"
 	if overview.Settings == nil {
 		rateDetail = "the cap is unknown"
+	} else if repair.IsEmergency {
+		rateDetail = "emergency cap " + formatRate(rateLimit)
 	} else if rateLimit > 0 {
 		rateDetail = "cap " + formatRate(rateLimit)
 	}
@@ -153,7 +157,7 @@ func newHealthView(overview admin.Overview, samples history, isOutdated bool) *h
 			{Label: "Repair rate", Value: rate, Detail: rateDetail},
 			timeToSafe,
 		},
-		Histogram: newHistogramChart(segments.HealthHistogram, limits),
+		Histogram: newHistogramChart(segments.HealthHistogram, limits, overview.UnreportedNodes),
 		Backlog:   newTimelineChart(samples, samples.getBacklog, 0, formatCount),
 		Traffic:   newTimelineChart(samples, samples.getRepairRate, rateLimit, formatRate),
 	}
@@ -207,39 +211,42 @@ func newBackupTile(status admin.Status) tile {
 }
 
 func listRegions(members []admin.Member) (rows []regionRow) {
-	factsByRegion := map[string][]fleet.Facts{}
+	statesByRegion := map[string][][]fleet.State{}
 	for _, member := range members {
-		factsByRegion[member.Region] = append(factsByRegion[member.Region], member.Facts)
+		statesByRegion[member.Region] = append(statesByRegion[member.Region], listMemberStates(member))
 	}
-	for _, name := range slices.Sorted(maps.Keys(factsByRegion)) {
-		rows = append(rows, newRegionRow(name, factsByRegion[name]))
+	for _, name := range slices.Sorted(maps.Keys(statesByRegion)) {
+		rows = append(rows, newRegionRow(name, statesByRegion[name]))
 	}
 	return rows
 }
 
 func sumRegions(members []admin.Member) regionRow {
-	nodeFacts := make([]fleet.Facts, len(members))
+	nodeStates := make([][]fleet.State, len(members))
 	for index, member := range members {
-		nodeFacts[index] = member.Facts
+		nodeStates[index] = listMemberStates(member)
 	}
-	return newRegionRow("", nodeFacts)
+	return newRegionRow("", nodeStates)
 }
 
-func newRegionRow(name string, nodeFacts []fleet.Facts) regionRow {
-	row := regionRow{Name: name, NodeCount: len(nodeFacts)}
+// newRegionRow takes the result of listMemberStates for each node.
+func newRegionRow(name string, nodeStates [][]fleet.State) regionRow {
+	row := regionRow{Name: name, NodeCount: len(nodeStates), OtherCount: len(nodeStates)}
 	offset := 0.0
-	for _, state := range fleet.States {
+	for _, state := range displayedStates {
 		cell := stateCell{State: state, Offset: offset}
 		cell.IsEssential = state == fleet.StateOnline || state == fleet.StateOffline
-		for _, facts := range nodeFacts {
-			if !facts.MatchesState(state) {
-				continue
+		for _, states := range nodeStates {
+			if slices.Contains(states, state) {
+				cell.Count++
 			}
-			cell.Count++
-			// The bar shows a node that matches two states as offline.
-			if state == fleet.StateOffline || !facts.MatchesState(fleet.StateOffline) {
+			// The bar shows a node that has two states by its reachability.
+			if states[len(states)-1] == state {
 				cell.Width += 100 / float64(row.NodeCount)
 			}
+		}
+		if cell.IsEssential {
+			row.OtherCount -= cell.Count
 		}
 		row.Cells = append(row.Cells, cell)
 		offset += cell.Width

@@ -22,14 +22,15 @@ var (
 	updateScript string
 
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"getStyleSheet":   func() template.CSS { return template.CSS(styleSheet) },
-		"getUpdateScript": func() template.JS { return template.JS(updateScript) },
-		"formatSize":      formatBytes[uint64],
-		"formatCount":     formatCount[uint64],
-		"formatInt":       formatCount[int],
-		"formatBytes":     formatBytes[int64],
-		"formatSeconds":   admin.FormatSeconds,
-		"formatTime":      func(at time.Time) string { return at.UTC().Format(time.DateTime) + " UTC" },
+		"getStyleSheet":    func() template.CSS { return template.CSS(styleSheet) },
+		"getUpdateScript":  func() template.JS { return template.JS(updateScript) },
+		"listMemberStates": listMemberStates,
+		"formatSize":       formatBytes[uint64],
+		"formatCount":      formatCount[uint64],
+		"formatInt":        formatCount[int],
+		"formatBytes":      formatBytes[int64],
+		"formatSeconds":    admin.FormatSeconds,
+		"formatTime":       func(at time.Time) string { return at.UTC().Format(time.DateTime) + " UTC" },
 	}).ParseFS(templateFiles, "assets/*.html"))
 )
 
@@ -50,12 +51,17 @@ type page struct {
 	Content  any
 }
 
+// checkCurrent returns an error if the overview may no longer be true.
+func (latest *snapshot) checkCurrent() error {
+	if age := time.Since(latest.receivedAt); latest.pollErr == nil && age > maxDataAge {
+		return fmt.Errorf("the coordinators have not answered for %s", admin.FormatSeconds(age.Seconds()))
+	}
+	return latest.pollErr
+}
+
 // newPage returns a page without Content.
 func (latest *snapshot) newPage(title string) page {
-	result := page{Title: title, ReceivedAt: latest.receivedAt, Error: latest.pollErr}
-	if age := time.Since(latest.receivedAt); result.Error == nil && age > maxDataAge {
-		result.Error = fmt.Errorf("the coordinators have not answered for %s", admin.FormatSeconds(age.Seconds()))
-	}
+	result := page{Title: title, ReceivedAt: latest.receivedAt, Error: latest.checkCurrent()}
 	if result.Error != nil && !latest.receivedAt.IsZero() {
 		result.IsOutdated = true
 		result.Error = fmt.Errorf("this page shows outdated data: %w", result.Error)

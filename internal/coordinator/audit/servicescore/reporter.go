@@ -56,6 +56,11 @@ type route struct {
 	// isFailing is set if over faultyFraction of the region fails the reporter, and isFaulty
 	// if it also serves another reporter of the role.
 	isFailing, isFaulty bool
+	// hasUnansweredRead and hasServedRead describe the open interval.
+	hasUnansweredRead, hasServedRead bool
+	// contrastCount counts the intervals since isFaulty was set in which the region left a read of the reporter unanswered
+	// and served another reporter. isFaulty alone also follows an outage of the region that only this reporter has noticed.
+	contrastCount int
 }
 
 type reporterState struct {
@@ -109,6 +114,7 @@ func (reporter *reporterState) recordReads(policy *Policy, node *fleet.Node, rea
 	if reads.ServedCount > 0 {
 		reporter.servedAt = now
 		route.servedAt = now
+		route.hasServedRead = true
 	}
 	if !isComparable(node.Facts) {
 		return
@@ -127,6 +133,7 @@ func (reporter *reporterState) recordReads(policy *Policy, node *fleet.Node, rea
 	}
 	if isUnanswered {
 		reporter.unansweredAt[node.Alias] = now
+		route.hasUnansweredRead = true
 	}
 	if _, wasFailing := reporter.failedAt[node.Alias]; !wasFailing && !route.isFaulty && !reporter.isConfirmed {
 		reporter.baseline += (reads.getUnservedFraction() - reporter.baseline) / baselineSampleCount
@@ -203,22 +210,36 @@ func (tracker *Tracker) compareReporters(
 	}
 	tracker.applyCrossChecks(policy, now)
 	isReached := map[roleRegion]bool{}
+	isServedInInterval := map[roleRegion]bool{}
 	for _, reporter := range tracker.reporters {
 		for region, route := range reporter.routes {
 			if !reporter.isIsolated() && !route.isFailing && policy.isRecent(route.servedAt, now) {
-				isReached[roleRegion{reporter.Role, region}] = true
+				key := roleRegion{reporter.Role, region}
+				isReached[key] = true
+				isServedInInterval[key] = isServedInInterval[key] || route.hasServedRead
 			}
 		}
 	}
 	for _, reporter := range tracker.reporters {
 		for region, route := range reporter.routes {
 			route.isFaulty = route.isFailing && isReached[roleRegion{reporter.Role, region}]
+			route.closeInterval(isServedInInterval[roleRegion{reporter.Role, region}])
 		}
 		reporter.faultyIntervalCount++
 		if !reporter.isIsolated() && len(reporter.listFaultyRegions()) == 0 {
 			reporter.faultyIntervalCount = 0
 		}
 	}
+}
+
+func (route *route) closeInterval(hasServedPeer bool) {
+	if !route.isFaulty {
+		route.contrastCount = 0
+	} else if route.hasUnansweredRead && hasServedPeer {
+		route.contrastCount++
+	}
+	route.hasUnansweredRead = false
+	route.hasServedRead = false
 }
 
 type roleRegion struct {
@@ -252,9 +273,13 @@ func (tracker *Tracker) ListReporterFaults(policy *Policy) (faults []ReporterFau
 			Reporter: reporter.Reporter, Duration: time.Duration(reporter.faultyIntervalCount) * policy.Interval,
 		}
 		if !reporter.isIsolated() {
-			fault.Regions = reporter.listFaultyRegions()
+			fault.Regions = slices.DeleteFunc(reporter.listFaultyRegions(), func(region fleet.RegionID) bool {
+				return reporter.routes[region].contrastCount <= recentIntervals
+			})
 		}
-		faults = append(faults, fault)
+		if reporter.isIsolated() || len(fault.Regions) > 0 {
+			faults = append(faults, fault)
+		}
 	}
 	slices.SortFunc(faults, func(left, right ReporterFault) int {
 		return cmp.Or(cmp.Compare(left.Role, right.Role), cmp.Compare(left.Name, right.Name))

@@ -116,7 +116,9 @@ func (service *Service) ListWorkers(
 	slices.SortFunc(reports, func(left, right *repairpb.WorkerReport) int {
 		return cmp.Or(cmp.Compare(left.Name, right.Name), cmp.Compare(left.InstanceId, right.InstanceId))
 	})
+	view, _ := service.fleet.GetView()
+	isEmergency := term.updateEmergency(view.Settings)
 	term.rateMutex.Lock()
 	defer term.rateMutex.Unlock()
-	return &repairpb.ListWorkersResponse{Workers: reports, BackgroundRate: term.rate.GetStatus()}, nil
+	return &repairpb.ListWorkersResponse{Workers: reports, BackgroundRate: term.rate.GetStatus(), IsEmergency: isEmergency}, nil
 }

@@ -63,6 +63,9 @@ func writeStatus(output io.Writer, status admin.Status) {
 		if otherCount := *status.OfflineNodes - status.Nodes[fleet.StateOffline]; otherCount > 0 {
 			nodes += fmt.Sprintf("; %d of the exiting and suspended nodes are also offline", otherCount)
 		}
+		if status.UnreportedNodes > 0 {
+			nodes += fmt.Sprintf("; %d of them have yet to report, and may be offline", status.UnreportedNodes)
+		}
 	}
 	if summary := status.Repair; summary != nil {
 		repair = fmt.Sprintf(
@@ -140,7 +143,7 @@ func writeWaitingSegments(output io.Writer, repair *admin.RepairStatus) {
 	}
 	remaining := humanize.Bytes(repair.InjuredBytes) + " of repair traffic"
 	if repair.MinSecondsToSafe != nil {
-		remaining += ", or " + admin.FormatSeconds(*repair.MinSecondsToSafe) + " at repair.bandwidth_limit"
+		remaining += ", or " + admin.FormatSeconds(*repair.MinSecondsToSafe) + " at " + repair.GetLimitName()
 	}
 	cli.WriteRow(output, "Until safe:", remaining)
 }

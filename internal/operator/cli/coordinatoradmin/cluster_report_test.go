@@ -3,6 +3,8 @@ package coordinatoradmin
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
@@ -94,4 +96,23 @@ func TestUnsafeReplicaCountsAreRefused(t *testing.T) {
 	if _, err := parseReplicaCount("1", true); err != nil {
 		t.Errorf("a confirmed count of 1 returned %v, expected no error", err)
 	}
+}
+
+func TestSafeToStopWaitsUntilAnEarlierFaultIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leader, follower = pb.ReplicaState_REPLICA_STATE_LEADER, pb.ReplicaState_REPLICA_STATE_FOLLOWER
+		for name, expectedSafe := range map[string]bool{"a": false, "c": true} {
+			failedAt := time.Now()
+			err := confirmSafeToStop(t.Context(), func() (clusterReport, error) {
+				cluster := newTestClusterReport(map[string]pb.ReplicaState{"a": leader, "b": follower, "c": follower})
+				if time.Since(failedAt) > 3*time.Second {
+					cluster.groups[0].LaggingMembers = []string{"c"}
+				}
+				return cluster, nil
+			}, []string{name})
+			if (err == nil) != expectedSafe {
+				t.Errorf("the check of %s returned %v just after a fault of c, expected success: %t", name, err, expectedSafe)
+			}
+		}
+	})
 }

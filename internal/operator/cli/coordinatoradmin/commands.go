@@ -2,6 +2,7 @@
 package coordinatoradmin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -55,6 +56,10 @@ func newWaitCommand() *cobra.Command {
 // after every restart, and each move leaves a group without a leader for a moment.
 const leaderChangeTimeout = 3 * time.Second
 
+// faultDetectionTime exceeds the time until a leader reports a failed replica as lagging: up to a second for its next
+// entry, and up to two for the samples of its commit index.
+const faultDetectionTime = 4 * time.Second
+
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "safe-to-stop NAME...",
@@ -62,23 +67,38 @@ func newSafeToStopCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	return adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
-		names := strings.Join(run.Arguments, ", ")
-		deadline := time.Now().Add(leaderChangeTimeout)
-		for {
-			current, err := fetchClusterReport(ctx, run.Router)
-			if err != nil {
-				return "", err
-			}
-			if err := current.checkMembers(run.Arguments); err != nil {
-				return "", err
-			}
-			err = current.checkSafeToStop(run.Arguments)
-			if err == nil {
-				return "It is safe to stop " + names + ".", nil
-			}
-			if time.Now().After(deadline) || poll.SleepFor(ctx, pollInterval) != nil {
-				return "", fmt.Errorf("it is not safe to stop %s: %w", names, err)
-			}
+		fetchReport := func() (clusterReport, error) { return fetchClusterReport(ctx, run.Router) }
+		if err := confirmSafeToStop(ctx, fetchReport, run.Arguments); err != nil {
+			return "", err
 		}
+		return "It is safe to stop " + strings.Join(run.Arguments, ", ") + ".", nil
 	})
+}
+
+// confirmSafeToStop approves only by a report that reflects every fault from before the call.
+func confirmSafeToStop(ctx context.Context, fetchReport func() (clusterReport, error), names []string) error {
+	startedAt := time.Now()
+	lastSafeAt := startedAt
+	for {
+		requestedAt := time.Now()
+		report, err := fetchReport()
+		if err != nil {
+			return err
+		}
+		if err := report.checkMembers(names); err != nil {
+			return err
+		}
+		hazard := report.checkSafeToStop(names)
+		switch {
+		case hazard == nil && requestedAt.Sub(startedAt) >= faultDetectionTime:
+			return nil
+		case hazard == nil:
+			lastSafeAt = time.Now()
+		case time.Since(lastSafeAt) > leaderChangeTimeout:
+			return fmt.Errorf("it is not safe to stop %s: %w", strings.Join(names, ", "), hazard)
+		}
+		if err := poll.SleepFor(ctx, pollInterval); err != nil {
+			return fmt.Errorf("it is not confirmed safe to stop %s: %w", strings.Join(names, ", "), cmp.Or(hazard, err))
+		}
+	}
 }

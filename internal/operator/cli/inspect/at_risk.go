@@ -114,16 +114,15 @@ func formatAtRisk(report admin.RiskReport, listedAccount string) []string {
 	if report.UnreportedNodes > 0 {
 		lines = append(lines, fmt.Sprintf("More may be at risk: %d nodes have yet to report", report.UnreportedNodes))
 	}
+	if len(report.Accounts) > 0 {
+		lines = append(lines, "", "ACCOUNT\tAT RISK\tSIZE\tLOST\tUPLOADS AT RISK\tUPLOADS LOST")
+	}
+	for _, account := range report.Accounts {
+		lines = append(lines, fmt.Sprintf("%s\t%d\t%s\t%d\t%d\t%d", account.Account, account.AtRiskObjects,
+			humanize.Bytes(account.AtRiskBytes), account.LostObjects, account.AtRiskUploads, account.UnreadableUploads))
+	}
 	if report.AtRiskObjects == 0 {
 		return lines
-	}
-	lines = append(lines, "", "ACCOUNT\tAT RISK\tSIZE\tLOST")
-	for _, account := range report.Accounts {
-		lines = append(
-			lines,
-			fmt.Sprintf("%s\t%d\t%s\t%d",
-				account.Account, account.AtRiskObjects, humanize.Bytes(account.AtRiskBytes), account.LostObjects),
-		)
 	}
 	lines = append(lines, "", "ACCOUNT\tBUCKET\tKEY\tHEALTH\tRETRIEVABLE\tLOST\tVERSION")
 	for _, object := range report.Objects {

@@ -1,6 +1,7 @@
 package nodeadmin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -110,6 +111,9 @@ func newAssignCommand() *cobra.Command {
 	owner := command.Flags().String("set-owner", "", `new owner; "" removes the owner`)
 	command.MarkFlagsOneRequired("set-region", "set-owner")
 	return bindSelection(command, func(ctx context.Context, selected selection) (adminaction.Proposal, error) {
+		if err := cmp.Or(control.ValidateRegionName(*region), control.ValidateOwnerName(*owner)); err != nil {
+			return adminaction.Proposal{}, err
+		}
 		var assignment admin.Assignment
 		if command.Flags().Changed("set-region") {
 			assignment.Region = region

@@ -20,6 +20,9 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 	cli.WriteRow(output, "Join token", cmp.Or(report.TokenID, "unknown"))
 	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)",
 		report.State.DescribeWith(report.Offline), report.Vetted, report.Paid))
+	for _, notice := range report.Facts.ListNotices() {
+		cli.WriteRow(output, "Notice", notice.Name+": "+notice.Meaning)
+	}
 	if verdict := report.Verdict; verdict != nil {
 		// Quoting keeps control characters in an operator's text from reaching the terminal.
 		cli.WriteRow(output, "Last verdict", verdict.Time.Format(time.RFC3339)+" "+strconv.Quote(verdict.Reason))
