@@ -66,7 +66,7 @@ func (server *Server) BeginSegment(
 	if err != nil {
 		return nil, err
 	}
-	upload, err := server.selectUploadTargets(ctx, request)
+	upload, err := server.selectUploadTargets(ctx, scope.account, request)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, objecterror.ErrTooFewNodes)
 	}
@@ -110,7 +110,7 @@ func (server *Server) SelectMoreNodes(
 	if err != nil {
 		return nil, err
 	}
-	nodes := server.selectMoreTargets(placement.Request{
+	nodes := server.selectMoreTargets(ctx, scope.account, placement.Request{
 		Count:        len(numbers),
 		Holders:      convertAliases(holders),
 		Excluded:     convertAliases(excluded),

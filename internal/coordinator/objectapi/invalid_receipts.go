@@ -21,10 +21,13 @@ const (
 	exclusionDuration         = 10 * time.Minute
 	// At most one in maxExcludedShareDivisor selectable nodes is excluded, which bounds the effect of a faulty gateway.
 	maxExcludedShareDivisor = 3
+	// These bound the memory that customers can fill to about 10 MB. A further account gets no exclusion.
+	maxExcludingAccounts    = 1024
+	maxExclusionsPerAccount = 256
 )
 
 // handleInvalidReceipts acts on the known nodes whose receipts have filled no slot of segment. A customer
-// can invent such a receipt for any node, so only those that a gateway passes on are evidence.
+// can invent such a receipt for any node, so only those that a gateway passes on affect other accounts.
 func (server *Server) handleInvalidReceipts(
 	ctx context.Context, segment *record.Segment, receipts *metadatapb.Receipts,
 ) {
@@ -42,9 +45,11 @@ func (server *Server) handleInvalidReceipts(
 			faultyAliases = append(faultyAliases, node.Alias)
 		}
 	}
+	maxCount := server.selectors.getWholeFleet().GetNodeCount() / maxExcludedShareDivisor
 	if peerauth.GetPeer(ctx).Role == pki.RoleGateway {
-		maxCount := server.selectors.getWholeFleet().GetNodeCount() / maxExcludedShareDivisor
 		server.excludedTargets.addNodes(faultyAliases, maxCount)
+	} else {
+		server.accountExclusions.addNodes(segment.Account, faultyAliases, min(maxCount, maxExclusionsPerAccount))
 	}
 	server.invalidReceiptLog.Do(func() {
 		server.config.Logger.Warn("an upload has invalid receipts; these nodes or the uploader are faulty",
@@ -92,10 +97,53 @@ func (targets *excludedTargets) getPredicate() (isExcluded func(ids.NodeAlias) b
 	return func(alias ids.NodeAlias) bool { return now.Before(current.expiries[alias]) }
 }
 
-// restrictSelector returns selector itself if no node is excluded.
-func (targets *excludedTargets) restrictSelector(selector *placement.Selector) *placement.Selector {
-	if isExcluded := targets.getPredicate(); isExcluded != nil {
-		return selector.WithoutNodes(isExcluded)
+// accountExclusions has the nodes that this coordinator does not offer to the Go clients of one account. The zero value is empty.
+type accountExclusions struct {
+	mutex   sync.RWMutex
+	targets map[ids.AccountID]*excludedTargets
+}
+
+func (accounts *accountExclusions) addNodes(account ids.AccountID, aliases []ids.NodeAlias, maxCount int) {
+	accounts.mutex.Lock()
+	defer accounts.mutex.Unlock()
+	if accounts.targets == nil {
+		accounts.targets = map[ids.AccountID]*excludedTargets{}
 	}
-	return selector
+	if accounts.targets[account] == nil {
+		maps.DeleteFunc(accounts.targets, func(_ ids.AccountID, targets *excludedTargets) bool { return targets.getPredicate() == nil })
+		if len(accounts.targets) == maxExcludingAccounts {
+			return
+		}
+		accounts.targets[account] = &excludedTargets{}
+	}
+	accounts.targets[account].addNodes(aliases, maxCount)
+}
+
+// getPredicate returns nil if account excludes no node.
+func (accounts *accountExclusions) getPredicate(account ids.AccountID) (isExcluded func(ids.NodeAlias) bool) {
+	accounts.mutex.RLock()
+	defer accounts.mutex.RUnlock()
+	if targets := accounts.targets[account]; targets != nil {
+		return targets.getPredicate()
+	}
+	return nil
+}
+
+// restrictSelector returns selector itself if no node is excluded for the caller in ctx.
+func (server *Server) restrictSelector(ctx context.Context, account ids.AccountID, selector *placement.Selector) *placement.Selector {
+	isExcluded := server.excludedTargets.getPredicate()
+	var isExcludedByAccount func(ids.NodeAlias) bool
+	if peerauth.GetPeer(ctx).Role != pki.RoleGateway {
+		isExcludedByAccount = server.accountExclusions.getPredicate(account)
+	}
+	switch {
+	case isExcluded != nil && isExcludedByAccount != nil:
+		return selector.WithoutNodes(func(alias ids.NodeAlias) bool { return isExcluded(alias) || isExcludedByAccount(alias) })
+	case isExcluded != nil:
+		return selector.WithoutNodes(isExcluded)
+	case isExcludedByAccount != nil:
+		return selector.WithoutNodes(isExcludedByAccount)
+	default:
+		return selector
+	}
 }

@@ -100,9 +100,23 @@ func TestNodeThatGivesAGatewayAnInvalidReceiptStopsReceivingUploads(t *testing.T
 }
 
 func TestNodeThatGivesOnlyCustomersInvalidReceiptsStopsReceivingUploads(t *testing.T) {
-	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "datapath-3", ExpectedError: errStillSelected}, func() error {
-		return newFixture(t, 140).commitWithFaultyNode(t.Context(), 100)
-	})
+	testcheck.RequireNoError(t, newFixture(t, 140).commitWithFaultyNode(t.Context(), 1))
+}
+
+func TestCustomersInvalidReceiptsExcludeNoNodeForOthers(t *testing.T) {
+	f := newFixture(t, 140)
+	uploaded := f.storePieces(f.beginSegment(), 0, ids.TotalPieces)
+	clear(uploaded.Receipts.Macs)
+	_, err := f.CommitObject(t.Context(), newCommit(uploaded))
+	f.expectError(err, objecterror.ErrTooFewPieces)
+	const account, otherAccount = 1, 2
+	selector := f.selectors.getWholeFleet()
+	if f.restrictSelector(t.Context(), account, selector) == selector {
+		t.Error("the account excludes no node, expected some")
+	}
+	if f.restrictSelector(t.Context(), otherAccount, selector) != selector || f.restrictSelector(newGatewayContext(t), account, selector) != selector {
+		t.Error("nodes are excluded for another account or a gateway, expected none")
+	}
 }
 
 func TestExclusionsAreBoundedInNumberAndTime(t *testing.T) {

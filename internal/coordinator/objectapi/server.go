@@ -90,6 +90,7 @@ type Server struct {
 	invalidReceiptLog rate.Sometimes
 	deletionLog       controlapi.DeletionLog
 	excludedTargets   excludedTargets
+	accountExclusions accountExclusions
 }
 
 // NewServer returns the server of one coordinator.

@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -28,10 +29,10 @@ const (
 // selectUploadTargets returns the nodes of a new segment. It ignores the suspected regions, and then the excluded
 // nodes, if they alone would refuse the upload.
 func (server *Server) selectUploadTargets(
-	ctx context.Context, request *metadatapb.BeginSegmentRequest,
+	ctx context.Context, account ids.AccountID, request *metadatapb.BeginSegmentRequest,
 ) (placement.Upload, error) {
 	selector := server.selectors.getSelector(request.GetConnectionLimit(), request.GetSubsetSeed(), server.getControlTime())
-	restricted := server.excludedTargets.restrictSelector(selector)
+	restricted := server.restrictSelector(ctx, account, selector)
 	random := placement.SharedRandom
 	if caller := peerauth.GetPeer(ctx); caller.Role == pki.RoleGateway {
 		if group := request.GetTargetGroup(); group != 0 {
@@ -72,8 +73,10 @@ func convertRegions(field []uint32) (regions []fleet.RegionID) {
 }
 
 // selectMoreTargets uses suspectedRegions last. They have the fewest holders, so they would otherwise come first.
-func (server *Server) selectMoreTargets(request placement.Request, suspectedRegions []fleet.RegionID) []*fleet.Node {
-	selector := server.excludedTargets.restrictSelector(server.selectors.getWholeFleet())
+func (server *Server) selectMoreTargets(
+	ctx context.Context, account ids.AccountID, request placement.Request, suspectedRegions []fleet.RegionID,
+) []*fleet.Node {
+	selector := server.restrictSelector(ctx, account, server.selectors.getWholeFleet())
 	nodes := selector.WithoutRegions(suspectedRegions).SelectNodes(request, placement.SharedRandom)
 	if len(nodes) == request.Count || len(suspectedRegions) == 0 {
 		return nodes

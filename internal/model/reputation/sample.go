@@ -50,7 +50,7 @@ type Sample struct {
 	// RepetitionCount is the number of times that the node has failed the sample without a disqualification.
 	RepetitionCount int
 	// UnansweredDuration is the time for which the node, while online, has left challenges of this repetition
-	// unanswered. It is the sum over all batches, so a node that stalls each of them postpones its verdict only once.
+	// unanswered. It is the sum over the batches since renewVerdictTimeout, so stalling each of them gains a node nothing.
 	UnansweredDuration time.Duration
 	// LastTimeoutAt is 0 until the first timeout of the current batch.
 	LastTimeoutAt clustertime.Time

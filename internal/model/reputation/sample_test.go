@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
+
 	"pgregory.net/rapid"
 )
 
@@ -247,6 +249,43 @@ func TestStallingEveryBatchPostponesTheVerdictOnce(t *testing.T) {
 	if node.Status != StatusDisqualified || elapsed < policy.Overdue || elapsed > 2*policy.Overdue {
 		t.Fatalf("status is %d after %s, expected %d after 1 to 2 times %s",
 			node.Status, elapsed, StatusDisqualified, policy.Overdue)
+	}
+}
+
+func TestShortHangAfterAHungSectorDoesNotDisqualify(t *testing.T) {
+	for _, hungID := range []ChallengeID{1, firstSampleID + 3} {
+		node := &testNode{pieceCount: 360_000}
+		node.recordOutcomes(OutcomeNotFound, 11)
+		node.sealSample(false)
+		var hangEndsAt clustertime.Time
+		node.finishSuspension(func(challenge Challenge) Outcome {
+			if hangEndsAt == 0 && challenge.ID == firstSampleID+5*SampleBatchSize {
+				hangEndsAt = node.now.Add(policy.Overdue / 2)
+			}
+			if challenge.ID == hungID || node.now < hangEndsAt {
+				return OutcomeUnanswered
+			}
+			return OutcomePassed
+		})
+		if node.Status != StatusGood || hangEndsAt == 0 {
+			t.Errorf("status is %d (%s) with the hung challenge %d, expected %d", node.Status, node.StatusReason, hungID, StatusGood)
+		}
+	}
+}
+
+func TestStallingOneChallengeOfEachBatchPostponesTheVerdictByABoundedTime(t *testing.T) {
+	node := &testNode{pieceCount: 360_000}
+	node.recordOutcomes(OutcomeNotFound, 11)
+	node.sealSample(false)
+	dueAt := node.now.Add(policy.DisqualifyDelay)
+	node.finishSuspension(func(challenge Challenge) Outcome {
+		if challenge.ID >= firstSampleID && (challenge.ID-firstSampleID)%SampleBatchSize == 0 {
+			return OutcomeUnanswered
+		}
+		return OutcomePassed
+	})
+	if elapsed := node.now.Sub(dueAt); node.Status != StatusDisqualified || elapsed > 90*time.Minute {
+		t.Errorf("status is %d after %s, expected %d within 90 minutes", node.Status, elapsed, StatusDisqualified)
 	}
 }
 

@@ -2,6 +2,7 @@ package reputation
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
@@ -32,6 +33,9 @@ func (record *Record) AdvanceVerdict(
 		return nil
 	}
 	if sample.DisclosedCount < sample.Size {
+		if err := record.renewVerdictTimeout(policy, readBatch); err != nil {
+			return err
+		}
 		batch, err := readBatch(sample.DisclosedCount / SampleBatchSize)
 		for _, challenge := range batch {
 			sample.Unproven = append(sample.Unproven, UnprovenChallenge{Challenge: challenge})
@@ -45,6 +49,33 @@ func (record *Record) AdvanceVerdict(
 		record.Score = min(record.Score, reinstatementScore)
 	}
 	record.acceptSample()
+	return nil
+}
+
+// renewVerdictTimeout follows a batch. From feature.Version5, a batch that has used up Policy.getVerdictTimeout and left a
+// challenge unproven restarts it, so that one hung sector does not make the next short hang count. The unproven
+// challenges that a node can afford bound the delay.
+func (record *Record) renewVerdictTimeout(policy *Policy, readBatch func(batchIndex int) ([]Challenge, error)) error {
+	sample := &record.Sample
+	if policy.FeatureVersion < feature.Version5 || sample.UnansweredDuration < policy.getVerdictTimeout() {
+		return nil
+	}
+	// The repetition of the failures precedes the first batch.
+	hasUnproven := slices.ContainsFunc(record.Failures, func(failure Failure) bool {
+		return !failure.Cleared && failure.Time >= sample.FailureWindowStart
+	})
+	if sample.DisclosedCount > 0 {
+		batch, err := readBatch(sample.DisclosedCount/SampleBatchSize - 1)
+		if err != nil {
+			return err
+		}
+		hasUnproven = slices.ContainsFunc(sample.Unproven, func(unproven UnprovenChallenge) bool {
+			return slices.Contains(batch, unproven.Challenge)
+		})
+	}
+	if hasUnproven {
+		sample.UnansweredDuration = 0
+	}
 	return nil
 }
 

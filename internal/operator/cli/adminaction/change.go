@@ -27,6 +27,8 @@ type Proposal struct {
 	Change *admin.Change
 	// Apply makes the change.
 	Apply func(context.Context) (Output, error)
+	// ApplySteps replaces Apply for a change with many calls. Each call of reportProgress restarts --timeout.
+	ApplySteps func(ctx context.Context, reportProgress func()) (Output, error)
 }
 
 // Output is the result of a command: Document with --json, and otherwise what WriteText writes.
@@ -78,15 +80,18 @@ func BindChange(
 		if err := reviewChange(ctx, run.Client, proposal.Change, *isConfirmed, command.ErrOrStderr()); err != nil {
 			return Output{}, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, *timeout)
-		defer cancel()
-		if err := run.Client.CheckKeepsFleetBaseline(ctx, proposal.Change); err != nil {
-			return Output{}, err
-		}
 		if isHarmless, _ := proposal.Change.IsHarmless(); !isHarmless && !*isConfirmed {
 			ctx = proposal.Change.WithPrecondition(ctx)
 		}
-		return proposal.Apply(ctx)
+		limitedContext, cancel := context.WithTimeout(ctx, *timeout)
+		defer cancel()
+		if err := run.Client.CheckKeepsFleetBaseline(limitedContext, proposal.Change); err != nil {
+			return Output{}, err
+		}
+		if proposal.ApplySteps != nil {
+			return applyWithIdleTimeout(ctx, proposal, *timeout)
+		}
+		return proposal.Apply(limitedContext)
 	}
 	return BindWithoutTimeout(command, func(ctx context.Context, run Invocation) (Output, error) {
 		for attemptCount := 1; ; attemptCount++ {
@@ -136,4 +141,18 @@ func reviewChange(
 		return NewUnconfirmedError(impact.Hazards...)
 	}
 	return nil
+}
+
+// applyWithIdleTimeout cancels proposal.ApplySteps once it has reported no progress for timeout.
+func applyWithIdleTimeout(ctx context.Context, proposal Proposal, timeout time.Duration) (Output, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	errIdle := fmt.Errorf("no call has succeeded for %s", timeout)
+	timer := time.AfterFunc(timeout, func() { cancel(errIdle) })
+	defer timer.Stop()
+	output, err := proposal.ApplySteps(ctx, func() { timer.Reset(timeout) })
+	if err != nil && errors.Is(context.Cause(ctx), errIdle) {
+		err = fmt.Errorf("%w: %w", errIdle, err)
+	}
+	return output, err
 }

@@ -40,10 +40,13 @@ func bindSuspension(command *cobra.Command, suspends bool) *cobra.Command {
 		if suspends {
 			change = selected.fleet.PlanSuspension(selected.members)
 		}
-		return adminaction.Proposal{Change: change, Apply: func(ctx context.Context) (adminaction.Output, error) {
-			if len(selected.nodeIDs) != 1 {
-				return selected.setSuspensions(ctx, suspends, *reason)
+		if len(selected.nodeIDs) != 1 {
+			applySteps := func(ctx context.Context, reportProgress func()) (adminaction.Output, error) {
+				return selected.setSuspensions(ctx, suspends, *reason, reportProgress)
 			}
+			return adminaction.Proposal{Change: change, ApplySteps: applySteps}, nil
+		}
+		return adminaction.Proposal{Change: change, Apply: func(ctx context.Context) (adminaction.Output, error) {
 			report, err := selected.client.SetNodeSuspension(ctx, selected.members[0].Alias, suspends, *reason)
 			writeText := func(output io.Writer) { writeReport(output, report) }
 			return adminaction.Output{Document: report, WriteText: writeText}, err
@@ -54,7 +57,7 @@ func bindSuspension(command *cobra.Command, suspends bool) *cobra.Command {
 
 // setSuspensions continues after a failure, so that one node cannot block the others.
 func (selected selection) setSuspensions(
-	ctx context.Context, suspends bool, reason string,
+	ctx context.Context, suspends bool, reason string, reportProgress func(),
 ) (adminaction.Output, error) {
 	verb := "Reinstated"
 	members := selected.fleet.PlanReinstatement(selected.members).Members
@@ -74,6 +77,7 @@ func (selected selection) setSuspensions(
 				return fmt.Errorf("node %s: %w", member.NodeID, err)
 			}
 			changedCount.Add(1)
+			reportProgress()
 			return nil
 		})
 	}
@@ -86,7 +90,7 @@ func (selected selection) setSuspensions(
 // describeFailedSuspensions wraps cause only if no node was changed. After controlerror.ErrFleetChanged the command
 // is reviewed again, and a refusal then states that nothing was changed.
 func describeFailedSuspensions(changedCount, memberCount int, cause error) error {
-	err := fmt.Errorf("%d of %d nodes were changed, and the command is safe to repeat: %w",
+	err := fmt.Errorf("at least %d of %d nodes were changed, and the command is safe to repeat: %w",
 		changedCount, memberCount, cause)
 	if changedCount > 0 {
 		return errors.New(err.Error())
