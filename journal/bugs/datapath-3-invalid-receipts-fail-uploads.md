@@ -21,7 +21,6 @@ If a gateway passes on an invalid receipt under the node's current key, that coo
 (`TestNodeThatGivesAGatewayAnInvalidReceiptStopsReceivingUploads`). A faulty gateway can so exclude at most a third of the nodes, and
 cannot make a coordinator refuse uploads (`TestExclusionsAreBoundedInNumberAndTime` covers the bound).
 
-**What remains.** A node that gives invalid receipts only to Go clients stays a target, so their segments start with fewer pieces. An
-uploader can invent an invalid receipt for any node, and the coordinator sees the same commit, so acting on it would penalize honest
-nodes. A test put is no evidence either, because that node answers trusted processes correctly. Expected failure:
-`TestNodeThatGivesOnlyCustomersInvalidReceiptsStopsReceivingUploads`.
+A node that gave invalid receipts only to Go clients stayed a target. An uploader can invent an invalid receipt for any node, so it is no evidence for others. It now excludes the node
+only from the Go clients of that account, which can already choose the pieces that they commit (`TestNodeThatGivesOnlyCustomersInvalidReceiptsStopsReceivingUploads` and
+`TestCustomersInvalidReceiptsExcludeNoNodeForOthers`). Each account therefore loses a piece to that node once in 10 minutes at each coordinator. This was not run on separate processes.

@@ -8,3 +8,11 @@ A model that tested the product found it. After 2 to 3 minutes of uploads to a f
 write or a successful probe ends that state. Only the group that is being written keeps its memory.
 
 **Test.** `TestPutsDoNotAccumulateBehindBlockedWrite`.
+
+## `admin verify` beside a busy node
+
+Each range had its own 24 "busy" answers, and a busy node gets one call in 2 s. So a batch took 6 minutes in virtual time, and had five attempts.
+
+**Fix.** A batch of `verify` fails after a minute of "busy" without a served range, and is not repeated.
+
+**Test.** `TestManyReadsOfAHolderThatIsAlwaysBusyShareOneTimeout`.

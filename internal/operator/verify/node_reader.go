@@ -27,6 +27,8 @@ const (
 	maxAttempts = 5
 	// An online node that failed all attempts is skipped, or if it answers is not retried, for skipFactor retry delays.
 	skipFactor = 60
+	// busyTimeout is as long as a download waits for a busy holder. It has its own retries, so no attempt follows it.
+	busyTimeout = time.Minute
 )
 
 // errRefused reports a call in which the node answered that it cannot serve some pieces.
@@ -129,7 +131,7 @@ func (run *verifier) readWithRetries(
 ) error {
 	for attempt := 1; ; attempt++ {
 		err := run.readBatch(ctx, node, reads, byteCount)
-		if err == nil || attempt == attemptLimit || errors.Is(err, piecerpc.ErrLocal) ||
+		if err == nil || attempt == attemptLimit || errors.Is(err, piecerpc.ErrLocal) || errors.Is(err, piecerpc.ErrBusy) ||
 			!run.getNode(node.Alias).Facts.IsReachable() {
 			return err
 		}
@@ -174,6 +176,7 @@ func (run *verifier) readBatch(ctx context.Context, node *fleet.Node, reads []pi
 	session := run.scheduler.NewSession(transfer.SessionConfig{
 		Priority:    piecerpc.Background,
 		IdleTimeout: run.config.NodeTimeout,
+		BusyTimeout: busyTimeout,
 	})
 	defer session.Close()
 	ranges := run.splitReads(node, reads)

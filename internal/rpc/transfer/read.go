@@ -241,7 +241,12 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 	nodeTime := call.getNodeTime(call.endedAt)
 	if call.outcome == OutcomeOK {
 		call.recordServedRead()
+		session.busySince = time.Time{}
+	} else if call.outcome == OutcomeBusy && session.busySince.IsZero() {
+		session.busySince = call.endedAt
 	}
+	hasBusyExpired := session.config.BusyTimeout > 0 && call.outcome == OutcomeBusy &&
+		call.endedAt.Sub(session.busySince) >= session.config.BusyTimeout
 	for index := range call.requests {
 		request := &call.requests[index]
 		read := request.read
@@ -276,7 +281,7 @@ func (session *Session) applyReadResults(call *call, plan *plan) {
 			if request.outcome != OutcomeCanceled && !read.Segment.servedPieces.contains(number) {
 				read.Segment.requestedPieces.remove(number)
 			}
-			read.addFailure(request, result.Data, session.config.CallTimeout == 0, call.isThrottled())
+			read.addFailure(request, result.Data, session.config.CallTimeout == 0 && !hasBusyExpired, call.isThrottled())
 		}
 		session.advanceRead(read, plan)
 	}

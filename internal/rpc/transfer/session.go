@@ -25,6 +25,8 @@ type SessionConfig struct {
 	CallTimeout time.Duration
 	// IdleTimeout, if not 0, ends a call whose node is silent for that long, before the pool's StallTimeout.
 	IdleTimeout time.Duration
+	// BusyTimeout, if not 0, makes "busy" a final answer once it has lasted that long without a served read.
+	BusyTimeout time.Duration
 	// Pace, if not nil, is called first for each call, while it holds nothing that a promoted call needs. It is called
 	// concurrently, and may block until ctx ends.
 	Pace func(ctx context.Context, pieceCount int, byteCount int64) error
@@ -94,6 +96,8 @@ type Session struct {
 	checkedTag   int
 	// longestRead covers the calls of a customer's reads that have been delivered.
 	longestRead nodeWait
+	// busySince is the end of the first busy read since the last served one, or zero.
+	busySince time.Time
 	// hasObsoleteRequests is set when a read ends before all of its requests have.
 	hasObsoleteRequests bool
 	// isDownlinkFast is set once a read has exceeded maxSlowDownlinkRate by itself.
