@@ -16,3 +16,5 @@ covers the limit.
 **A regression of this fix.** A new control leader did not know the extended leases of the last, so a failover could add one round trip's bytes to a window. From feature
 version 5, a leader stores the longest extension, rounded up to 100 ms times a power of two, before it answers such a request. The next leader waits that much
 longer: 0.5 s in all with near workers, and 1.2 s with one that is 700 ms away. `TestNewLeaderLeasesNoBytesWhileAnExtendedLeaseIsValid` covers it.
+A leader that cannot store the value refuses the lease after 2 s, and the worker shortens its extension (`TestPacerShortensAnExtensionThatIsRefused`). So while the control
+group has a leader but no write quorum, a distant worker that was idle before gets no bytes.

@@ -205,3 +205,24 @@ func TestPacerSpacesTransfersAndStopsAtLeaseExpiry(t *testing.T) {
 		}
 	})
 }
+
+func TestPacerShortensAnExtensionThatIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		delay := time.Second
+		pacer := NewPacer(func() int64 { return 1000 }, func(_ context.Context, _ int64, extension time.Duration) (time.Time, error) {
+			if extension > 100*time.Millisecond {
+				return time.Time{}, context.DeadlineExceeded
+			}
+			expiry := time.Now().Add(LeasePeriod)
+			time.Sleep(delay)
+			delay = 0
+			return expiry, nil
+		})
+		go pacer.Run(t.Context())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := pacer.WaitForLease(ctx, 1, isNeverUrgent); err != nil {
+			t.Errorf("WaitForLease returned %v after one slow lease, expected nil", err)
+		}
+	})
+}

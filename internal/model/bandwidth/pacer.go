@@ -139,6 +139,8 @@ func (pacer *Pacer) serveWaiters(ctx context.Context, selected []*waiter, byteCo
 	if err == nil {
 		pacer.recordRoundTrip(LeasePeriod - time.Until(expiry))
 		expiry = expiry.Add(extension)
+	} else {
+		pacer.recordRoundTrip(0) // A leader without a write quorum grants only the extensions that it has stored.
 	}
 	if err != nil || !time.Now().Before(expiry) {
 		_ = poll.SleepFor(ctx, retryDelay) // Run checks ctx.

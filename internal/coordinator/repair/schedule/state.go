@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -23,6 +24,8 @@ const (
 	// Every new leader waits for minStoredExtension, so near workers cause no entry. The stored value is that times a power
 	// of two.
 	minStoredExtension = 100 * time.Millisecond
+	// After coverTimeout, a worker asks for a shorter extension.
+	coverTimeout = 2 * time.Second
 	// extensionLifetime exceeds the validity of every lease.
 	extensionLifetime = 2 * bandwidth.MaxExtension
 )
@@ -115,7 +118,14 @@ func (recorder *stateRecorder) coverExtension(ctx context.Context, extension tim
 	if isCovered {
 		return nil
 	}
-	return recorder.storeState(ctx)
+	ctx, cancel := context.WithTimeout(ctx, coverTimeout)
+	defer cancel()
+	err := recorder.storeState(ctx)
+	if err != nil && ctx.Err() != nil {
+		// The worker's router would repeat the same request after a timeout.
+		return fmt.Errorf("an extension of %s was not stored within %s: %w", extension, coverTimeout, rpcerror.ErrResourceExhausted)
+	}
+	return err
 }
 
 // storeState proposes the current record if it differs from the stored one. It does nothing below feature.Version5.
