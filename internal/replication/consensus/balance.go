@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -53,7 +54,10 @@ func (n *Node) balanceLeaders() {
 	if isTransferring || n.tickCount%balanceTicks != 0 || n.tickCount < n.balanceResumeTick {
 		return
 	}
-	n.transferLoad()
+	// On slow disks, the election would stop a group for longer than the imbalance delays it.
+	if n.groups[ids.ControlGroup].getQuorumSyncLatency() < slowWriteTicks*TickInterval {
+		n.transferLoad()
+	}
 }
 
 // DelayBalance postpones the transfers for balance by delay, which replaces any earlier one. A node that must give up

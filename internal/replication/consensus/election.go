@@ -53,8 +53,8 @@ func (g *group) resetElectionTimer() {
 func (g *group) awaitElection() {
 	g.election.electionCount = min(g.election.electionCount+1, maxCampaignBackoff)
 	ticks := campaignRetryTicks << g.election.electionCount
-	// The other voters' responses wait for their disks, which are probably as slow as this one.
-	syncTicks := int(getElectionSyncTicks(g.node.syncLatency.GetLatency()))
+	// The requests wait for the candidate's disk, and the responses for those of the voters.
+	syncTicks := int(getElectionSyncTicks(max(g.node.syncLatency.GetLatency(), g.getQuorumSyncLatency())))
 	g.election.remainingTicks = ticks + g.node.random.IntN(ticks) + syncTicks
 }
 

@@ -65,13 +65,16 @@ func (n *Node) findFaultSignals() fitness.FaultSignals {
 	return signals
 }
 
-func (n *Node) followsControl() bool {
+func (n *Node) followsControl() bool { return n.followsControlWithin(maxControlLag) }
+
+func (n *Node) followsControlWithin(maxLag time.Duration) bool {
 	control := n.groups[ids.ControlGroup]
-	return control.isCurrent && n.environment.GetElapsed()-control.currentAsOf <= maxControlLag
+	return control.isCurrent && n.environment.GetElapsed()-control.currentAsOf <= maxLag
 }
 
 func (n *Node) describeControlLag() string {
-	if n.followsControl() {
+	// While commits take seconds, the members confirm that they are current at different times.
+	if n.followsControlWithin(maxControlLag + 4*n.groups[ids.ControlGroup].getQuorumSyncLatency()) {
 		return ""
 	}
 	for member, report := range n.listFitnessReports() {

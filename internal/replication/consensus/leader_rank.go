@@ -67,7 +67,7 @@ func (g *group) getLeaderRank(nodeRank leaderRank) leaderRank {
 	switch {
 	case n.isDraining || n.membership != nil && g.getIntendedRole(n.name) != roleVoter:
 		return leavingRank
-	case nodeRank == leaderRank{} && g.isLogStalled(stalledWriteTicks):
+	case nodeRank == leaderRank{} && g.isLogStalled(stalledWriteTicks) && g.isWriteSlowerThanQuorum():
 		return leaderRank{impairment: pb.Impairment_IMPAIRMENT_STALLED_WRITE}
 	default:
 		return nodeRank
