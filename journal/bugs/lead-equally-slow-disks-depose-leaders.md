@@ -10,9 +10,13 @@ disks met that rule whenever the followers' syncs ended first. Elections need se
 **On separate processes,** with each sync of 3 coordinators delayed by about 2.2 s for 70 s, in one run each: leaders stepped down 11 times and
 36 of 2,419 requests failed before, and none of 2,963 after.
 
-**Limit.** An election at such delays is still slow, and fitness starts some if the disks do not slow down together. In the simulation, with 3 of 5
-disks at 2.2 s, groups had no leader for 8 to 14% of two minutes, and at 3 s for 58 to 68%. Reads and writes are then refused, and nothing is lost.
+**When only most disks were slow** (K29), groups still had no leader for 50 to 57 s of the first minute, in the simulation with 3 of 5 disks at 3 s. Needless transfers
+began the elections: for balance, for a `control_lag` that the slow commits caused, and for a write that another slow disk had finished first. And a candidate with a fast
+disk timed out before the votes arrived. All four now use the median sync latency of the voters, from gossip. No group lost its leader in 96 simulated minutes, with syncs of
+1.5 to 4.5 s. On five processes with three disks at 2.5 s, in one run each, 16 leaderships ended and 288 of 2,176 lookups took over 3 s before, and none after.
 
-**Failed attempt.** Election timeouts that grow to 25 s instead of 6 s helped 3 replicas at delays of 3 and 4.5 s, but not those 5.
+**Failed attempt.** Election timeouts that grow to 25 s instead of 6 s helped 3 replicas at delays of 3 and 4.5 s, but not 5.
 
-**Test.** `TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow`. `TestGroupsKeepLeadersWhileMostDisksAreSlow` shows the limit, and is expected to fail.
+**Limit.** An election after a real failure still takes up to six syncs, and more after a split vote.
+
+**Tests.** `TestLeadersKeepLeadingWhileEveryDiskIsEquallySlow`, `TestGroupsKeepLeadersWhileMostDisksAreSlow` and `TestCandidateWithAFastDiskWaitsForTheVotesOfSlowOnes`.
