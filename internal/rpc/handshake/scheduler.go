@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +30,7 @@ type Conn struct {
 	scheduler               *Scheduler
 	deadline                time.Time
 	hasWritten, holdsPermit bool
+	isClosed                atomic.Bool
 }
 
 // RunServer calls executeHandshake, which must call Schedule once it has read the client's first message.
@@ -82,7 +84,13 @@ func (connection *Conn) Write(data []byte) (int, error) {
 	return connection.Conn.Write(data)
 }
 
-// acquirePermit fails after the deadline, so that no processor time is spent on a handshake that cannot complete.
+// Close also ends a handshake that waits for a permit, when its turn comes.
+func (connection *Conn) Close() error {
+	connection.isClosed.Store(true)
+	return connection.Conn.Close()
+}
+
+// acquirePermit fails after the deadline or Close, so that no processor time is spent on a handshake that cannot complete.
 func (connection *Conn) acquirePermit() error {
 	scheduler := connection.scheduler
 	if !connection.hasWritten {
@@ -91,6 +99,9 @@ func (connection *Conn) acquirePermit() error {
 	}
 	scheduler.runPermits <- struct{}{}
 	connection.holdsPermit = true
+	if connection.isClosed.Load() {
+		return net.ErrClosed
+	}
 	if !connection.deadline.IsZero() && time.Now().After(connection.deadline) {
 		return os.ErrDeadlineExceeded
 	}

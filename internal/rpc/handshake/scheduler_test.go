@@ -60,3 +60,14 @@ func TestExpiredHandshakeIsNotExecuted(t *testing.T) {
 		t.Errorf("RunClient returned %v and left %d permits in use, expected %v and none", err, len(scheduler.runPermits), os.ErrDeadlineExceeded)
 	}
 }
+
+func TestClosedHandshakeIsNotExecuted(t *testing.T) {
+	local, _ := net.Pipe()
+	connection := &Conn{Conn: local}
+	if err := connection.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if err := connection.RunClient(NewScheduler(), time.Time{}, func() error { return nil }); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("RunClient returned %v, expected %v", err, net.ErrClosed)
+	}
+}
