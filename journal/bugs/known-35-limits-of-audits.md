@@ -9,7 +9,6 @@ A model compared each with the promises. None of these was changed.
 | known-39: a loss of 1% by one measure alone shows as 0.5% | It is caught within a day: see the last rows below. The exception for losses below 0.4% applies to the mean of both measures. |
 | known-40: damage reports are limited to 1% a day, and deferred during an audit | [Verdicts](../../docs/audits.md#verdicts) states both. Otherwise a node could report what it has dropped once it is challenged. |
 | known-46: a node whose heartbeats starve for 30 s is offline | That is the definition of offline. It fails no audit, and is healthy and paid from its next heartbeat. |
-| known-53: a node needs a restart after failed syncs at its start | [Disk faults](../../docs/node.md#disk-faults) states it. A later sync does not prove that the earlier bytes are durable. |
 | known-53: an unindexed log that cannot be opened prevents the start | No crash causes that. The node loses nothing, and its error names the remedy. |
 
 ## "A loss below 0.4% is never penalised"
@@ -27,3 +26,11 @@ of 1%. The manual therefore gives the frequencies. Each row has 100 simulated no
 | 0.39% | 0.39% | 68 | 14 h | 93 h |
 | 0 | 0.5% | 0 | | |
 | 0 | 1% | 100 | 3.4 h | 20 h |
+
+## Limits with an expected failure
+
+| Limit | Why it stays | Test |
+|---|---|---|
+| An exit with a loss of 0.39% is sometimes disqualified, and one with 1% sometimes passes | They expect 4 and 10 unproven pieces of 1,024, and [each limit](../sealed-sample.md#the-limit) trades one error for the other. A sample of four times the size would separate them better, at four times the stored rows; it was not tried | `TestSampleSeparatesLossesNearItsLimit` |
+| An owner's urgent repair delays containment by 5 minutes | An honest node on a line that those reads fill gives [the same reports](../shared-lines.md#urgent-repair) | `TestOwnersUrgentRepairDoesNotDelayContainment` |
+| A restore of an old backup drops pending challenges | The node may have answered in the lost entries, and rightly collected the piece | `TestRestoreOfAnOldBackupKeepsPendingChallenges` |

@@ -51,13 +51,25 @@ func TestCompactionFreesAFileSystemThatAnotherProgramHasFilled(t *testing.T) {
 	for _, fileSystemType := range []string{"ext4", "xfs", "btrfs"} {
 		for _, pieceSize := range []int{300_000, largestPieceSize} {
 			t.Run(fmt.Sprint(fileSystemType, "/", pieceSize), func(t *testing.T) {
-				checkFullFileSystem(t, testcheck.MountFileSystem(t, t.TempDir(), fileSystemType, imageSize), pieceSize)
+				mountPoint := testcheck.MountFileSystem(t, t.TempDir(), fileSystemType, imageSize)
+				testcheck.RequireNoError(t, compactFullFileSystem(t, mountPoint, pieceSize, true))
 			})
 		}
 	}
 }
 
-func checkFullFileSystem(t *testing.T, mountPoint string, pieceSize int) {
+func TestCompactionFreesAFullXFSWithoutAReserve(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test mounts a file system")
+	}
+	mountPoint := testcheck.MountFileSystem(t, t.TempDir(), "xfs", imageSize)
+	// Which calls a full XFS still accepts depends on the kernel.
+	bug := testcheck.KnownBug{Name: "known-53", ExpectedError: unix.ENOSPC, IsIntermittent: true}
+	testcheck.ExpectFailure(t, bug, func() error { return compactFullFileSystem(t, mountPoint, 300_000, false) })
+}
+
+// compactFullFileSystem returns the error of the compaction, and otherwise checks its result.
+func compactFullFileSystem(t *testing.T, mountPoint string, pieceSize int, hasReserve bool) error {
 	storePath := filepath.Join(mountPoint, "pieces")
 	testcheck.RequireNoError(t, os.Mkdir(storePath, 0o700))
 	options := Options{Allocation: 1 << 30, Logger: slog.New(slog.DiscardHandler)}
@@ -67,6 +79,9 @@ func checkFullFileSystem(t *testing.T, mountPoint string, pieceSize int) {
 	putEachPiece(t, store, pieces...)
 	testcheck.RequireNoError(t, store.SaveManifest(1))
 	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if !hasReserve {
+		testcheck.RequireNoError(t, store.releaseReserveFile())
+	}
 	fillFileSystem(t, mountPoint)
 
 	// Only the last record of each log stays, so no truncation is possible before a copy.
@@ -78,7 +93,9 @@ func checkFullFileSystem(t *testing.T, mountPoint string, pieceSize int) {
 			_ = store.Purge(listPieceIDs(piece)) // The trash file does not fit.
 		}
 	}
-	testcheck.RequireNoError(t, store.Compact(t.Context()))
+	if err := store.Compact(t.Context()); err != nil {
+		return errors.Join(err, store.Close())
+	}
 	limit := int64((len(livePieces)+1)*pieceSize + reserveFileSize)
 	if actual := store.GetUsage().DiskBytes; actual > limit {
 		t.Errorf("the store has %d bytes for %d pieces, expected at most %d", actual, len(livePieces), limit)
@@ -87,5 +104,5 @@ func checkFullFileSystem(t *testing.T, mountPoint string, pieceSize int) {
 	store, err = Open(storePath, options)
 	testcheck.RequireNoError(t, err)
 	requireStored(t, store, livePieces...)
-	testcheck.RequireNoError(t, store.Close())
+	return store.Close()
 }

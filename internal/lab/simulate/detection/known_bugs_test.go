@@ -10,6 +10,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
@@ -112,4 +113,24 @@ func TestLoadedNodeThatDelaysEveryRangeByAMinuteLosesHealth(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A sample of reputation.SampleSize cannot separate the two losses. A higher limit helps one node and harms the other.
+func TestSampleSeparatesLossesNearItsLimit(t *testing.T) {
+	t.Parallel()
+	const trialCount = 100
+	model, _ := newTestModel()
+	limit := reputation.NewPolicy(settings.Values{}).MaxUnprovenCount
+	bug := testcheck.KnownBug{Name: "known-35", ExpectedError: errors.New("some verdicts are wrong")}
+	for lossPercent, isDisqualified := range map[float64]bool{0.39: false, 1: true} {
+		testcheck.ExpectFailure(t, bug, func() error {
+			random := rand.New(rand.NewPCG(1, 2))
+			for trial := range trialCount {
+				if model.runVerdictTrial(verdictCase{360_000, lossPercent, true}, limit, random) != isDisqualified {
+					return fmt.Errorf("trial %d with a loss of %g%%: %w", trial, lossPercent, bug.ExpectedError)
+				}
+			}
+			return nil
+		})
+	}
 }
