@@ -20,10 +20,19 @@
 and five of six failed cuts in one run named a group that had just moved for balance. Coordinators now start no such transfer during a cut. With 64 shards, round trips of 300 ms and a restarted coordinator,
 the longest gap fell from 15 s to under 10 s, and the failed cuts from 6 to 0, in one run each.
 
-**What remains.** A cut and its changes take about eight consecutive round trips. With all processes and a compiler on three cores, a coordinator's call to *itself* took up to 2.2 s, a round up to 8 s, and a write
-about 10 s. Writing the archive took under 30 ms. One demotion, whose transfers must not wait, then still gave gaps of 11 to 19 s. No acknowledged write of that run waited over 10 s for a point.
-Without the compiler, three outages gave one gap of 10 s. There is no test of this remainder, which depends only on the available CPU time.
+**Third cause.** Fixed timeouts discarded the cut of a slow leader, and grew only after four failures. A cut now waits for a coordinator while that leads a group, which a frozen one stops doing within an election.
+The time for confirming the marks follows the measured round trip, and the second clock reading runs beside the mark, which saves a round trip.
+
+| Three outages, with all processes on three cores of a busy host, once each | Failed cuts | Gaps over 10 s | Writes without a point for over 10 s |
+|---|---|---|---|
+| Before, at a load of about 90 | 3 | 14 s | 0 of 16 |
+| After, at a load of 40 to 70 | 1 | None | 0 of 88 |
+
+The loads differ, so that shows no size of the gain. With 18 kills and freezes, `BenchmarkContinuousBackup` then had a worst age of 4.1 s.
+
+**What remains.** A cut and its changes take about seven consecutive round trips. With a compiler on the same three cores, a coordinator's call to *itself* once took 2.2 s, and points are then over 10 s apart.
+Overlapping cuts would delay writes for most of the time, and were not tried. `TestCutOfOverloadedCoordinatorsTakesUnder10Seconds` is an expected failure.
 
 **Cost.** Such coordinators can delay writes for up to 2 s for a cut, and balance their groups more slowly.
 
-**Tests.** `TestOnlyHandshakesWithInputHoldOneOfFewPermits` and `TestNoLeadershipMovesForBalanceDuringACut`.
+**Tests.** `TestCutWaitsForASlowLeader`, `TestOnlyHandshakesWithInputHoldOneOfFewPermits` and `TestNoLeadershipMovesForBalanceDuringACut`.

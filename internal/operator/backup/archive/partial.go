@@ -32,7 +32,7 @@ func (list pointList) describeLaterPartialPoint(selected listedPoint, until time
 		if err != nil || comparePoints(partial, selected) < 0 || partial.getTime().Sub(selected.getTime()) <= MaxPointInterval {
 			return nil
 		}
-		return []string{fmt.Sprintf("the backup continues to %s, except for %s, which had no leader: "+
+		return []string{fmt.Sprintf("the backup continues to %s, except for %s, which had no reachable leader: "+
 			`"nimbara cluster restore --accept-partial-point" keeps the later writes of the other shards`,
 			FormatTime(partial.getTime()), formatLaggingGroups(checkpoint.Checkpoint))}
 	}
@@ -45,7 +45,7 @@ func DescribePartialPoint(checkpoint *backuppb.Checkpoint) string {
 		return ""
 	}
 	return fmt.Sprintf("the point is partial, with an earlier state of %s: an object that was renamed "+
-		"in the last seconds before the loss of their leaders can be missing under both keys", formatLaggingGroups(checkpoint))
+		"after the last whole point can be missing under both keys", formatLaggingGroups(checkpoint))
 }
 
 func formatLaggingGroups(checkpoint *backuppb.Checkpoint) string {
