@@ -26,4 +26,11 @@ The first column had a `memory_limit` of 512 MiB, and the second 1 GiB. The rest
 
 **Cost.** One account decodes large documents on at most three quarters of the processors. A client that sends its FIN before a download has begun loses one that waits for 2 s.
 
+Below its capacity, a gateway's CPU time for a request was the same before and after these changes and [the delayed refusals](gateway-refusals-take-the-processors.md), in three alternating runs:
+
+| µs | HEAD | GET of 4 KiB | PUT of 4 KiB | PUT of 2 MiB |
+|---|---|---|---|---|
+| Before | 222 to 243 | 792 to 929 | 857 to 871 | 15,900 to 17,400 |
+| After | 233 to 234 | 808 to 871 | 835 to 1,071 | 15,600 to 16,000 |
+
 **Tests.** `TestWorkOnBodiesWaitsForTheAccountsShareOfTheProcessors`, `TestDocumentIsNotReadIfTheGateWouldRefuseIt` and `TestWaitingDownloadEndsOnceItsClientHasLeft`.

@@ -7,6 +7,8 @@ a response, could not be evicted and counted toward no account's share.
 
 **Fix.** Every connection without an admitted request can be evicted. The IPv6 addresses of one /48 are one owner. At most 512 evicted connections stay open, for 2 s.
 
+On separate processes, beside 5,000 to 9,000 such bodies from the same address, 0 of 19 listings of keys succeeded before, and all 19 after.
+
 **Cost.** A full gateway can evict a slow sender of a large document, if its account or address has the most such connections.
 
 **Test.** `TestGateway/UnauthenticatedBodiesBlockNoAccount`.

@@ -11,6 +11,11 @@
 With 24,000 operations a second offered to three coordinators of one core, a commit took 2.58 s before and 0.15 s after. They completed 5,300 and 4,500 a second,
 in one run each on a machine whose load also limited the generators. In virtual time, at four times the capacity, the refusals after a wait fell from 75% of the requests to under 5%.
 
+On separate hosts with a capacity of about 9,000, they completed 9,050 of 18,000, and 8,370 of 27,000 instead of 1,860. The generators fell behind in that last run.
+
+**Open.** One account's listings from 4,000 goroutines of Go clients completed 16 to 82% of the capacity, and 14 to 51% with versions, on a loaded machine. Coordinators finish calls that another one refuses.
+Never refusing a listing's refills was tried, and gained nothing in two pairs of runs.
+
 **Cost.** Within 1 s of a refusal, a request can be refused that would have waited for two thirds of the timeout.
 
 **Test.** `TestOverloadByManyAccountsIsRefusedEarlyAndEvenly`.

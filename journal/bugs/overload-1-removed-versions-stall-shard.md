@@ -45,6 +45,7 @@ resumes there. So each deleted row is crossed about once, and later deletions jo
 | Ascending | 0.1 ms | 0.1 ms | 6 ms | 1.4 s, 1.6 s |
 
 A probe that ended after 64 short gaps left a ninth of the rows unknown, because the known gaps of earlier probes count as short. It now ends after 512.
+On separate processes, 900,000 versions that were deleted in random order within 55 s delayed another account by under 100 ms, also before this change.
 A restart during the last sixteenth of such deletions, or over about 5 million rows without a compaction, can still leave a longer seek.
 
 **Tests.** `TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted`, `TestGetDoesNotStepOverEarlierValuesOfDeletedKey`, `TestSeekDoesNotStepOverRowsThatWereDeletedBeforeARestart`
