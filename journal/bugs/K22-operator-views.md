@@ -16,7 +16,7 @@ Verdicts and the planning of challenges are unchanged.
 
 **Cause.** It approved by its first report, and a leader needs up to 3 s to report a replica as lagging.
 
-**Fix.** It approves only by a report that it requested at least 4 s after its start. **Cost:** each approval takes 4 s. The column of `coordinator list` is still one sample.
+**Fix.** It approves only by a report that it requested at least 4 s after its start. **Cost:** an approval takes 4 s, and a refusal 7 instead of 3. The column of `coordinator list` is still one sample.
 
 **Test.** `TestSafeToStopWaitsUntilAnEarlierFaultIsReported`.
 

@@ -52,7 +52,7 @@ func newWaitCommand() *cobra.Command {
 	})
 }
 
-// leaderChangeTimeout is how long safe-to-stop repeats its check. Balancing moves leaderships
+// leaderChangeTimeout is how long safe-to-stop repeats its check after faultDetectionTime. Balancing moves leaderships
 // after every restart, and each move leaves a group without a leader for a moment.
 const leaderChangeTimeout = 3 * time.Second
 
@@ -78,9 +78,8 @@ func newSafeToStopCommand() *cobra.Command {
 // confirmSafeToStop approves only by a report that reflects every fault from before the call.
 func confirmSafeToStop(ctx context.Context, fetchReport func() (clusterReport, error), names []string) error {
 	startedAt := time.Now()
-	lastSafeAt := startedAt
 	for {
-		requestedAt := time.Now()
+		elapsed := time.Since(startedAt)
 		report, err := fetchReport()
 		if err != nil {
 			return err
@@ -89,12 +88,10 @@ func confirmSafeToStop(ctx context.Context, fetchReport func() (clusterReport, e
 			return err
 		}
 		hazard := report.checkSafeToStop(names)
-		switch {
-		case hazard == nil && requestedAt.Sub(startedAt) >= faultDetectionTime:
+		if hazard == nil && elapsed >= faultDetectionTime {
 			return nil
-		case hazard == nil:
-			lastSafeAt = time.Now()
-		case time.Since(lastSafeAt) > leaderChangeTimeout:
+		}
+		if elapsed > faultDetectionTime+leaderChangeTimeout {
 			return fmt.Errorf("it is not safe to stop %s: %w", strings.Join(names, ", "), hazard)
 		}
 		if err := poll.SleepFor(ctx, pollInterval); err != nil {
