@@ -1,13 +1,19 @@
 package repair_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -24,6 +30,74 @@ func TestExitsLeaveARetainedSegmentReadable(t *testing.T) {
 		testcheck.ExpectFailure(t, bug, func() error {
 			report, err := cluster.GetShardReport(t.Context(), &repairpb.GetShardReportRequest{Shard: uint32(id.Shard()), Fresh: true})
 			if _, putCount, _ := cluster.countTransfers(); putCount == 0 && len(report.GetVacatedAliases()) == exitCount {
+				return bug.ExpectedError
+			}
+			return err
+		})
+	})
+}
+
+// expectLowHealth expects that a segment is below minHealth, because of the bug with bugName.
+func (cluster *virtualCluster) expectLowHealth(bugName string, minHealth int) {
+	bug := testcheck.KnownBug{Name: bugName, ExpectedError: errors.New("a segment has not been repaired")}
+	testcheck.ExpectFailure(cluster.t, bug, func() error {
+		if slices.Min(cluster.listHealths()) < minHealth {
+			return bug.ExpectedError
+		}
+		return nil
+	})
+}
+
+func TestRebuiltPiecesOutlastARestartOfTheirWorker(t *testing.T) {
+	const health, failedCount = 38, 10
+	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, smallSize, health)
+		cluster.setBehavior(health+1, slowTargetNodeCount, piecetest.Frozen)
+		stop := cluster.startWorkerWithPool(piecerpc.PoolConfig{
+			Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return cluster.listenersByAddress[address].DialContext(ctx)
+			},
+		})
+		time.Sleep(3 * time.Second)
+		stop()
+		cluster.setFacts(failedCount, fleet.Offline)
+		cluster.setBehavior(health+1, slowTargetNodeCount, piecetest.Honest)
+		cluster.startWorker()
+		time.Sleep(20 * time.Second)
+		cluster.expectLowHealth("K6", ids.RequiredPieces)
+	})
+}
+
+func TestIdleWorkerTakesOverALargeRepairFromASlowOneSoon(t *testing.T) {
+	const health = 45
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, largeSize, health)
+		// A piece takes 35 s.
+		cluster.startWorkerWithPool(piecerpc.PoolConfig{
+			StallTimeout: time.Hour,
+			Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+				connection, err := cluster.listenersByAddress[address].DialContext(ctx)
+				return &slowConnection{Conn: connection, ctx: t.Context(), bytesPerSecond: 4 << 10}, err
+			},
+		})
+		cluster.waitUntil("the slow worker has the lease", func(sum totals) bool { return sum.leased == 1 })
+		cluster.startWorker()
+		time.Sleep(25 * time.Second)
+		cluster.expectLowHealth("K31", health+1)
+	})
+}
+
+func TestVeryLowBandwidthLimitHoldsInEveryWindow(t *testing.T) {
+	const limit = 1000
+	bug := testcheck.KnownBug{Name: "K43", ExpectedError: errors.New("one range exceeds the window")}
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "1000"})
+		cluster.addSegments(1, largeSize, 45)
+		cluster.startWorker()
+		time.Sleep(bandwidth.Window)
+		testcheck.ExpectFailure(t, bug, func() error {
+			sum, err := cluster.getTotals()
+			if float64(sum.bytesRead) > limit*bandwidth.Window.Seconds() {
 				return bug.ExpectedError
 			}
 			return err
