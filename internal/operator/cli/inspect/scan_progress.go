@@ -36,7 +36,7 @@ func (progress *scanProgress) observePage(step string, page []record.View) {
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
 	progress.step = step
-	progress.shard = page[0].GetID().Shard()
+	progress.shard = page[len(page)-1].GetID().Shard()
 	progress.segmentCounts[step] += len(page)
 }
 
