@@ -32,9 +32,11 @@ type Checkpoint struct {
 	// The positions are a consistent cut, and each chain has a complete dump.
 	IsRestorePoint bool `protobuf:"varint,3,opt,name=is_restore_point,json=isRestorePoint,proto3" json:"is_restore_point,omitempty"`
 	// If not empty, the checkpoint is a partial point: a restore point, except that these shards had no leader, and are at an earlier position.
-	LaggingGroups   []uint32 `protobuf:"varint,17,rep,packed,name=lagging_groups,json=laggingGroups,proto3" json:"lagging_groups,omitempty"`
-	AuthorityDigest string   `protobuf:"bytes,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
-	ClusterId       uint64   `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LaggingGroups []uint32 `protobuf:"varint,17,rep,packed,name=lagging_groups,json=laggingGroups,proto3" json:"lagging_groups,omitempty"`
+	// No group with a chain lacks a write from before this wall time. It is 0 in a restore point, and if it is unknown.
+	CompleteUntil   int64  `protobuf:"varint,18,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	AuthorityDigest string `protobuf:"bytes,4,opt,name=authority_digest,json=authorityDigest,proto3" json:"authority_digest,omitempty"`
+	ClusterId       uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The cluster incarnation that the coordinators announced. Release v0.4.0 omits it.
 	Incarnation *uint64 `protobuf:"varint,16,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	// The last frame before changes_end.
@@ -114,6 +116,13 @@ func (x *Checkpoint) GetLaggingGroups() []uint32 {
 		return x.LaggingGroups
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetCompleteUntil() int64 {
+	if x != nil {
+		return x.CompleteUntil
+	}
+	return 0
 }
 
 func (x *Checkpoint) GetAuthorityDigest() string {
@@ -211,14 +220,15 @@ var File_backuppb_archive_proto protoreflect.FileDescriptor
 
 const file_backuppb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\x8f\x06\n" +
+	"\x16backuppb/archive.proto\x12\x11nimbara.backup.v1\x1a\x1freplicationpb/replication.proto\"\xb6\x06\n" +
 	"\n" +
 	"Checkpoint\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1f\n" +
 	"\vchanges_end\x18\x02 \x01(\x03R\n" +
 	"changesEnd\x12(\n" +
 	"\x10is_restore_point\x18\x03 \x01(\bR\x0eisRestorePoint\x12%\n" +
-	"\x0elagging_groups\x18\x11 \x03(\rR\rlaggingGroups\x12)\n" +
+	"\x0elagging_groups\x18\x11 \x03(\rR\rlaggingGroups\x12%\n" +
+	"\x0ecomplete_until\x18\x12 \x01(\x03R\rcompleteUntil\x12)\n" +
 	"\x10authority_digest\x18\x04 \x01(\tR\x0fauthorityDigest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12%\n" +

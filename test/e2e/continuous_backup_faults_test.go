@@ -178,6 +178,7 @@ func (run *faultyBackup) checkUnreachableLeader() {
 }
 
 func (run *faultyBackup) checkLeaderlessShard() {
+	wholeTime := run.waitForRestorePoint()
 	run.hidesFirstShard.Store(true)
 	run.waitForLog("group shard-0 has no confirmed leader")
 	run.stop()
@@ -191,7 +192,8 @@ func (run *faultyBackup) checkLeaderlessShard() {
 		}
 		defer point.Close()
 		checkpoint := point.Checkpoint
-		hasShardTime := time.Duration(checkpoint.TimeOffsets[1]).Abs() < time.Hour
+		hasShardTime := time.Duration(checkpoint.TimeOffsets[1]).Abs() < time.Hour &&
+			checkpoint.CompleteUntil >= wholeTime.Add(-time.Second).UnixNano() && checkpoint.CompleteUntil < restartedAt.UnixNano()
 		if archive.GetWallTime(checkpoint).Before(restartedAt) || !slices.Equal(checkpoint.LaggingGroups, []uint32{1}) || !hasShardTime {
 			return fmt.Errorf("the newest point is {%v}, expected one after %s in which group 1 lags", checkpoint, restartedAt)
 		}

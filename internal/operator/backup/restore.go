@@ -138,7 +138,7 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		return nil, fmt.Errorf("the clock shows %s, before the backup at %s: correct it first, or else select an earlier point with --until",
 			archive.FormatTime(options.WallTime), archive.FormatTime(manifest.CreatedAt))
 	}
-	backupAge := options.WallTime.Sub(manifest.CreatedAt)
+	backupAge := options.WallTime.Sub(manifest.CreatedAt) + backup.lagDuration
 	attempt := Attempt{WallTime: options.WallTime, PointID: identifyPoint(manifest)}
 	isResumed := options.Interrupted.PointID == attempt.PointID
 	if isResumed { // All coordinators need the same initial state.

@@ -67,8 +67,8 @@ type groupProgress struct {
 	// position is nil, and chainStart 0, without a chain.
 	position   *replicationpb.ViewPosition
 	chainStart int64
-	// markTime is the replicated time of the last mark that the chain has reached, or 0.
-	markTime int64
+	// markTime is the replicated time of the last mark that the chain has reached, or 0. markWallTime is at most that of its cut.
+	markTime, markWallTime int64
 	// dump is the newest in the chain.
 	dump archive.Dump
 	// leader is that of the last round, or empty.
@@ -124,7 +124,8 @@ func (backup *continuousBackup) openSession() (*session, error) {
 			if chainStart != 0 {
 				opened.groups[group] = groupProgress{position: archive.GetPosition(last, ids.GroupID(group)), chainStart: chainStart}
 			}
-			if chainStart != 0 && len(last.TimeOffsets) == groupCount {
+			if chainStart != 0 && len(last.TimeOffsets) == groupCount && last.GetOldestWallTime() != 0 {
+				opened.groups[group].markWallTime = last.GetOldestWallTime()
 				opened.groups[group].markTime = last.ControlTime + last.TimeOffsets[group]
 			}
 		}
@@ -203,6 +204,9 @@ func (current *session) addCheckpoint(ctx context.Context) (failure, archiveErro
 	}
 	checkpoint := current.newCheckpoint(cut, incarnation)
 	checkpoint.IsRestorePoint = failure == nil
+	if !checkpoint.IsRestorePoint {
+		checkpoint.CompleteUntil = current.findOldestMarkWallTime()
+	}
 	if fetchError == nil {
 		checkpoint.LaggingGroups = current.listLaggingGroups(cut)
 	}
@@ -322,6 +326,7 @@ func (current *session) appendChanges(ctx context.Context, cluster *clusterView,
 	for _, fetched := range ranges {
 		if id := fetched.After.Group; current.groups[id].position != nil && fetched.After.Index == fetched.ThroughIndex {
 			current.groups[id].markTime = cut.Marks[id].State.Time
+			current.groups[id].markWallTime = cut.WallTime.UnixNano()
 		}
 	}
 	if len(lostGroups) > 0 {
@@ -346,6 +351,16 @@ func (current *session) getBacklogLimit() int64 {
 
 func (group *groupProgress) hasReached(mark *replicationpb.CutMark) bool {
 	return group.dump.Offset != 0 && group.position.GetIndex() == mark.State.Index
+}
+
+// findOldestMarkWallTime returns 0 if no group has reached a mark.
+func (current *session) findOldestMarkWallTime() (oldest int64) {
+	for _, group := range current.groups {
+		if group.markTime != 0 {
+			oldest = min(cmp.Or(oldest, group.markWallTime), group.markWallTime)
+		}
+	}
+	return oldest
 }
 
 // listLaggingGroups returns the shards without a mark, if nothing else keeps cut from being a restore point.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -26,6 +27,8 @@ type source struct {
 	isContinuous bool
 	// partialWarning is empty unless the source is a partial point.
 	partialWarning string
+	// lagDuration is the time by which the oldest group of a partial point precedes manifest.CreatedAt.
+	lagDuration time.Duration
 	// laterStates has the newest first.
 	laterStates []control.LaterState
 	// newestIncarnation is the highest of any restore point.
@@ -83,6 +86,7 @@ func openRestorePoint(ctx context.Context, directory string, options RestoreOpti
 	return &source{
 		directory: directory, manifest: newPointManifest(point.Checkpoint), warnings: point.Warnings, isContinuous: true, laterStates: laterStates,
 		newestIncarnation: end.Incarnation, close: point.Close, partialWarning: archive.DescribePartialPoint(point.Checkpoint),
+		lagDuration: time.Duration(max(point.Checkpoint.WallTime-point.Checkpoint.GetOldestWallTime(), 0)),
 		openDump: func(group ids.GroupID) (io.ReadCloser, error) {
 			return openPipe(func(pipe io.Writer) error { return point.WriteDump(pipe, group) }), nil
 		},

@@ -45,6 +45,7 @@ type modelBackup struct {
 	omitsIncarnation bool
 	// laggingGroups makes the points partial.
 	laggingGroups       []uint32
+	completeUntil       int64
 	acceptsPartialPoint bool
 
 	clusterID, incarnation, epoch uint64
@@ -124,8 +125,8 @@ func (model *modelBackup) addPoint() time.Time {
 	model.points[pointTime] = rows
 	checkpoint := &backuppb.Checkpoint{
 		ClusterId: model.clusterID, WallTime: pointTime.UnixNano(), ControlTime: model.now.UnixNano(), IsRestorePoint: model.laggingGroups == nil,
-		LaggingGroups: model.laggingGroups,
-		ChainStarts:   model.chainStarts[:], Indexes: model.indexes[:],
+		LaggingGroups: model.laggingGroups, CompleteUntil: model.completeUntil,
+		ChainStarts: model.chainStarts[:], Indexes: model.indexes[:],
 		RecoveryEpochs: slices.Repeat([]uint64{model.epoch}, testGroupCount), TimeOffsets: make([]int64, testGroupCount),
 	}
 	if !model.omitsIncarnation {

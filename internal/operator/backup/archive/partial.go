@@ -33,8 +33,8 @@ func (list pointList) describeLaterPartialPoint(selected listedPoint, until time
 			return nil
 		}
 		return []string{fmt.Sprintf("the backup continues to %s, except for %s, which had no reachable leader: "+
-			`"nimbara cluster restore --accept-partial-point" keeps the later writes of the other shards`,
-			FormatTime(partial.getTime()), formatLaggingGroups(checkpoint.Checkpoint))}
+			`"nimbara cluster restore --accept-partial-point" keeps the later writes of the other shards. That point %s`,
+			FormatTime(partial.getTime()), formatLaggingGroups(checkpoint.Checkpoint), describePartialLoss(checkpoint.Checkpoint))}
 	}
 	return nil
 }
@@ -44,8 +44,12 @@ func DescribePartialPoint(checkpoint *backuppb.Checkpoint) string {
 	if len(checkpoint.LaggingGroups) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the point is partial, with an earlier state of %s: an object that was renamed "+
-		"after the last whole point can be missing under both keys", formatLaggingGroups(checkpoint))
+	return fmt.Sprintf("the point is partial, with an earlier state of %s: it %s", formatLaggingGroups(checkpoint), describePartialLoss(checkpoint))
+}
+
+func describePartialLoss(checkpoint *backuppb.Checkpoint) string {
+	return fmt.Sprintf("lacks the writes of those shards since %s, so an object that was renamed since then can be missing under both keys",
+		FormatTime(time.Unix(0, checkpoint.CompleteUntil)))
 }
 
 func formatLaggingGroups(checkpoint *backuppb.Checkpoint) string {

@@ -14,6 +14,7 @@ func TestPartialPointIsNamedAndRestoredOnlyOnRequest(t *testing.T) {
 	model := newModelBackup(t)
 	wholeTime := model.addPoint()
 	model.laggingGroups = []uint32{laggingGroup}
+	model.completeUntil = wholeTime.UnixNano()
 	// This dump has a row that the stream never receives, so no partial point may start from it.
 	model.writeRow(laggingGroup, "unfetched", "value")
 	model.addDump(laggingGroup)
@@ -28,7 +29,9 @@ func TestPartialPointIsNamedAndRestoredOnlyOnRequest(t *testing.T) {
 		listing, err := List(model.directory)
 		testcheck.RequireNoError(t, err)
 		for _, warnings := range [][]string{model.requirePoint(time.Time{}, wholeTime), listing.Warnings} {
-			isNamed := slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, "except for shard-1") })
+			isNamed := slices.ContainsFunc(warnings, func(warning string) bool {
+				return strings.Contains(warning, "except for shard-1") && strings.Contains(warning, "since "+FormatTime(wholeTime))
+			})
 			if expected := partialTime.Sub(wholeTime) > MaxPointInterval; isNamed != expected {
 				t.Errorf("the warnings are %q after %s, expected the shard in them to be %t", warnings, partialTime.Sub(wholeTime), expected)
 			}

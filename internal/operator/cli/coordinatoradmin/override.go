@@ -110,7 +110,7 @@ func overrideRecovery(ctx context.Context, run adminaction.Invocation, authoriti
 	}
 	confirmation := "Every group has a leader again.\n"
 	if warning := current.describeNewerBackup(); warning != "" {
-		confirmation += "Warning: " + warning + "to restore it now, add --until with the time of this override.\n"
+		confirmation += "Warning: " + warning + "to restore it now, add --until " + time.Now().UTC().Format(time.RFC3339) + ".\n"
 	}
 	// Epochs and incarnations come from one sequence, so the groups and the fleet prefer the same history.
 	controlEpoch := max(run.Router.GetIncarnation(), current.getHighestEpoch()).GetNext(time.Now())
