@@ -24,8 +24,8 @@ A single step fails because Raft applies a configuration only once it is committ
 
 The implementation differs from that prototype in three ways.
 
-- **Only a demotion permits a partial poll** (`Configuration.allows_partial_poll`). The prototype accepted any even number of voters, which includes those that a
-  single step leaves during a move.
+- **The configuration says whether it permits a partial poll.** The prototype accepted any even number of voters, which includes those that a single step
+  leaves. Such a group now [commits its configuration again](bugs/polls-2-disk-replacement-ends-partial-polls.md) first.
 - **The restarted replica adopts the next term.** E may lead without having answered, and count an acknowledgement that C has lost. If C followed E in that
   term, it would become active without an entry that E then commits with A. If E lost the entry later too, B and C would complete its poll, and the three
   would elect B. This came from reasoning; no seed has shown it.

@@ -1571,7 +1571,7 @@ type Configuration struct {
 	Replicas      []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The members that have had no replica since the override that started the epoch, or since theirs was lost.
 	AbsentMembers []string `protobuf:"bytes,6,rep,name=absent_members,json=absentMembers,proto3" json:"absent_members,omitempty"`
-	// The voters are those that the demotion of an unreachable one has left. From feature version 5 on.
+	// The number of voters is even, and no quorum of earlier voters can elect a leader. From feature version 5 on.
 	AllowsPartialPoll bool `protobuf:"varint,7,opt,name=allows_partial_poll,json=allowsPartialPoll,proto3" json:"allows_partial_poll,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

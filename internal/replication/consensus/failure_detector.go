@@ -20,8 +20,8 @@ const (
 type connectionHistory struct {
 	// connectedTicks is the age of the present connection without a hung disk, or zero.
 	connectedTicks int64
-	// disconnectedTicks is the age of the present disconnection, or zero.
-	disconnectedTicks int64
+	// downTicks is the time for which connectedTicks has been zero.
+	downTicks int64
 	// outageTicks sums the disconnections since the last connection that lasted getRecoveryTicks,
 	// so a member that fails soon after each restart also times out.
 	outageTicks int64
@@ -71,13 +71,9 @@ func (n *Node) tickFailureDetector() {
 	histories := make(map[string]connectionHistory, len(n.failures.histories))
 	for _, member := range n.membership.GetMembers() {
 		history := n.failures.histories[member.Name]
-		isDisconnected := member.Name != n.name && !n.isConnected(member.Name)
-		history.disconnectedTicks++
-		if !isDisconnected {
-			history.disconnectedTicks = 0
-		}
+		history.downTicks++
 		switch stallTicks := n.getDiskStallTicks(member.Name); {
-		case isDisconnected:
+		case member.Name != n.name && !n.isConnected(member.Name):
 			history.connectedTicks = 0
 			history.outageTicks++
 		case stallTicks >= minHungDiskTicks:
@@ -86,6 +82,7 @@ func (n *Node) tickFailureDetector() {
 			history.outageTicks = max(history.outageTicks, stallTicks)
 		default:
 			history.connectedTicks++
+			history.downTicks = 0
 		}
 		if history.connectedTicks >= recoveryTicks {
 			history.outageTicks = 0

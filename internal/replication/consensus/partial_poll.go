@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
@@ -12,27 +14,49 @@ import (
 // have forgotten a quorum with the unreachable voters. Demoting one of those excludes that quorum. Half of the
 // remaining voters then intersect every quorum, so their replies to a poll suffice.
 const (
-	// demotionTicks is the disconnection after which a voter of a group with a bare majority is demoted.
+	// demotionTicks is the disconnection or hang of its disk after which a voter of a group with a bare majority is demoted.
 	demotionTicks = 100
 	// minDemotionVoterCount excludes groups of three, in which the loss of one more disk would need an override.
 	minDemotionVoterCount = 5
 )
 
+// planPartialPolls returns the configuration that a group with unreachable members needs for partial polls, or nil.
+func (g *group) planPartialPolls() *pb.Configuration {
+	current := g.applied.Configuration
+	intendedVoters := g.node.getAssignedVoters(g.id)
+	voterCount := countVoters(current)
+	switch {
+	case current.AllowsPartialPoll || g.applied.FeatureVersion < feature.Version5:
+		return nil
+	case len(intendedVoters) < minDemotionVoterCount || voterCount < minDemotionVoterCount-1:
+		return nil
+	case voterCount%2 != 0:
+		return g.planUnreachableDemotion()
+	case slices.ContainsFunc(intendedVoters, g.node.isLongDown):
+		// A quorum that stores this entry knows that the last change of voters is committed, as after a joint one.
+		next := proto.CloneOf(current)
+		next.AllowsPartialPoll = true
+		return next
+	default:
+		return nil
+	}
+}
+
+func (n *Node) isLongDown(member string) bool {
+	return n.failures.histories[member].downTicks >= demotionTicks
+}
+
 // planUnreachableDemotion leaves the size of a quorum unchanged. The configuration is joint, because a voter that
 // has not applied a single step could still be elected by a quorum of the previous voters.
 func (g *group) planUnreachableDemotion() *pb.Configuration {
 	current := g.applied.Configuration
-	voterCount := countVoters(current)
-	if voterCount < minDemotionVoterCount || voterCount%2 == 0 || g.applied.FeatureVersion < feature.Version5 {
-		return nil
-	}
 	var unreachableIDs []uint64
 	for _, replica := range current.Replicas {
-		if replica.IsVoter && g.node.failures.histories[replica.Member].disconnectedTicks >= demotionTicks {
+		if replica.IsVoter && g.node.isLongDown(replica.Member) {
 			unreachableIDs = append(unreachableIDs, replica.Id)
 		}
 	}
-	if len(unreachableIDs) != voterCount/2 {
+	if len(unreachableIDs) != countVoters(current)/2 {
 		return nil
 	}
 	next := proto.CloneOf(current)

@@ -141,7 +141,7 @@ func (g *group) planConfiguration() *pb.Configuration {
 	if next := g.planVoterChange(); next != nil {
 		return next
 	}
-	return g.planUnreachableDemotion()
+	return g.planPartialPolls()
 }
 
 // planJointEnd lets a leader that is being demoted hand over first, unless it has become an intended voter again.

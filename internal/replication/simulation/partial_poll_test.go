@@ -236,3 +236,26 @@ func TestGuaranteesHoldWhileAVoterIsDemoted(t *testing.T) {
 	})
 	expectCoverage(t, total, "demoted_voter_seconds", "fault_forgotten_quorum", "histories_forked", "writes_acknowledged")
 }
+
+func TestReplacedDiskBesideADemotedVoterKeepsPartialPolls(t *testing.T) {
+	runWithFourWorkingVoters(t, func(s *simulation, leader *member, followers []*member) {
+		s.injectWipe(followers[0], time.Second)
+		s.advance(demotionTimeout)
+		followers[0].crash()
+		s.injectCrash(leader, time.Second)
+		s.advance(2 * time.Second)
+		s.waitUntilAllServed(10 * time.Second)
+	})
+}
+
+func TestRestartBesideADeadMemberAndAHungDiskStallsNoGroup(t *testing.T) {
+	runZoneScenario(t, 5, 5, func(s *simulation) {
+		s.waitUntilUpgraded()
+		s.members[0].crash()
+		s.injectDiskStall(s.members[1], time.Hour)
+		s.advance(hungDiskDuration + demotionTimeout)
+		s.injectCrash(s.members[2], time.Second)
+		s.advance(2 * time.Second)
+		s.waitUntilAllServed(10 * time.Second)
+	})
+}
