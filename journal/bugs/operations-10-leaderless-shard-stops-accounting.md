@@ -21,6 +21,8 @@ difference between the last totals and the other shards' reports would keep char
 
 **Tests.** `TestNewControlLeaderRecordsIntervalsWhileOneShardHasNoLeader` and `TestReplicaWithoutALeaderReportsTheUsageOfItsLastLeader`.
 
-**Cost.** One scan of each remaining replica for each new control leader. If all of them lag, the usage is that of an earlier time.
+On separate processes, the original script with the control leader among the killed charged 28 s for 30, instead of 135 s, and enforced the quota.
+
+**Cost.** One scan of each remaining replica for each new control leader, on at most a quarter of the cores. If all of them lag, the usage is that of an earlier time.
 
 **Remaining.** Nothing knows the usage of a shard whose replicas are all down. `TestNewControlLeaderRecordsIntervalsWhileOneShardHasNoReplica` is expected to fail.

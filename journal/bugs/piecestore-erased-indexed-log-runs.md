@@ -13,6 +13,8 @@ is higher, so `adopt` exempts the existing logs instead.
 
 **Test.** `TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted`.
 
+On separate processes, a node with a third of each indexed log erased refused to start, and ran after `adopt`. Without the fix it ran, and was suspended.
+
 **Cost.** A pass over the index and 256 reads at each start, 32 at a time. By calculation that is about 3 s on a hard disk; it was not measured.
 
 **Limit.** A loss below 1%, or one that spares the headers, is left to the scrub and to audits, as bit rot is.

@@ -21,4 +21,6 @@ reinstatement. Failures that still violate a rule must be proven at any age.
 
 **Tests.** `TestReinstatedNodeMustAnswerItsPendingChallenges` and `TestSuspendedNodeThatStaysOfflineMustStillProveItsFailures`.
 
+On separate processes, a wiped node was suspended within 45 s of its reinstatement. Without the fix it stayed online.
+
 **Cost.** The control group keeps up to 32 challenges, about 5 kB by calculation, for each node that has vanished.

@@ -53,6 +53,8 @@ type Checker struct {
 	// periodicLock lets one periodic scan run at a time. cores bounds the goroutines of leaders' scans, and
 	// leaves a quarter of the cores to requests. passCores does the same for the passes over tables.
 	periodicLock, cores, passCores chan struct{}
+	// replicaCores bounds the calls of ScanReplicaUsage to about a quarter of the cores.
+	replicaCores chan struct{}
 }
 
 // New returns a Checker that does nothing until Run.
@@ -71,6 +73,7 @@ func New(config Config) *Checker {
 		periodicLock: make(chan struct{}, 1),
 		cores:        make(chan struct{}, coreCount),
 		passCores:    make(chan struct{}, coreCount),
+		replicaCores: make(chan struct{}, max(1, coreCount/3)),
 	}
 	for shard := range checker.tables {
 		checker.tables[shard].Store(newHealthTable())

@@ -21,6 +21,12 @@ func (checker *Checker) ScanReplicaUsage(ctx context.Context, shard uint32, visi
 	if err != nil {
 		return err
 	}
+	select {
+	case checker.replicaCores <- struct{}{}:
+		defer func() { <-checker.replicaCores }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	summary := &Summary{Scan: Scan{Shard: ids.ShardID(shard), Time: group.GetTime()}, StartedAt: time.Now()}
 	hasReplica := false
 	scanStore := func(store kv.Reader) error {

@@ -69,8 +69,8 @@ func (tracker *Tracker) updateContendedSubnets(policy *Policy, nodes *fleet.Tabl
 	}
 }
 
-// removeContenders keeps, of the candidates in a contended subnet that is not busy, the one that has waited longest. So no
-// node withholds the challenges of another.
+// removeContenders keeps, of the candidates in a contended subnet that is not busy, the one that has waited longest. It
+// takes the first challengeOrder of any of them. So no node withholds the challenges of another, whatever the budget.
 func (tracker *Tracker) removeContenders(policy *Policy, role Role, candidates [][]*fleet.Node, now clustertime.Time) {
 	if len(tracker.contendedSubnets) == 0 {
 		return
@@ -85,9 +85,16 @@ func (tracker *Tracker) removeContenders(policy *Policy, role Role, candidates [
 			selected[node.Subnet] = node
 		}
 	}
-	for order := range candidates {
-		candidates[order] = slices.DeleteFunc(candidates[order], func(node *fleet.Node) bool {
-			return tracker.contendedSubnets[node.Subnet] && selected[node.Subnet] != node
-		})
+	for order, nodes := range candidates {
+		kept := nodes[:0]
+		for _, node := range nodes {
+			if !tracker.contendedSubnets[node.Subnet] {
+				kept = append(kept, node)
+			} else if replacement := selected[node.Subnet]; replacement != nil {
+				kept = append(kept, replacement)
+				delete(selected, node.Subnet)
+			}
+		}
+		candidates[order] = kept
 	}
 }

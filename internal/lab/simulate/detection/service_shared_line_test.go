@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/servicescore"
+	"github.com/nimbara/nimbara/internal/lab/faultynode"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -258,13 +259,17 @@ func TestUrgentRepairMakesOnlyANodeUnservingThatStallsExtendedChallenges(t *test
 // newFleetWithSharedSubnet puts the nodes up to lastAlias into one subnet.
 func newFleetWithSharedSubnet(seed uint64, lastAlias ids.NodeAlias) *serviceFleet {
 	nodes := newServiceFleet(rand.New(rand.NewPCG(seed, 2)), settings.Values{}, 8*serviceRegionCount)
-	var changed []fleet.Node
-	for node := range nodes.members.Nodes.AllNodes() {
-		changed = append(changed, *node)
-		changed[len(changed)-1].Subnet = fleet.SubnetID(max(node.Alias, lastAlias))
-	}
-	nodes.members.Nodes = nodes.members.Nodes.WithChanges(1, changed)
+	nodes.setSubnets(func(alias ids.NodeAlias) fleet.SubnetID { return fleet.SubnetID(max(alias, lastAlias)) })
 	return nodes
+}
+
+func (model *serviceFleet) setSubnets(getSubnet func(ids.NodeAlias) fleet.SubnetID) {
+	var changed []fleet.Node
+	for node := range model.members.Nodes.AllNodes() {
+		changed = append(changed, *node)
+		changed[len(changed)-1].Subnet = getSubnet(node.Alias)
+	}
+	model.members.Nodes = model.members.Nodes.WithChanges(1, changed)
 }
 
 func TestChallengesOfTenNodesOfOneSubnetOnALineForOneDoNotMakeThemUnserving(t *testing.T) {
@@ -294,4 +299,41 @@ func TestNodesThatStallDoNotWithholdTheChallengesOfTheirSubnet(t *testing.T) {
 	}
 	nodes.runFor(90*time.Minute, 0)
 	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= lastCheater })
+}
+
+// The slow nodes use up the budget, so their own challenges are rarely affordable.
+func TestUnservingNodeDoesNotDelayTheVerdictOnItsSubnetWhileTheBudgetIsShort(t *testing.T) {
+	t.Parallel()
+	const nodeCount, slowCount, lateCheater = 700, 300, 301
+	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
+	nodes.setSubnets(func(alias ids.NodeAlias) fleet.SubnetID { return fleet.SubnetID(1 + (alias+8)/16) })
+	behaviors := map[ids.NodeAlias]faultynode.Behavior{}
+	for alias := range ids.NodeAlias(slowCount) {
+		behaviors[alias+1] = faultynode.BehaviorTrickle
+		nodes.setFact(alias+1, fleet.Unserving, true)
+	}
+	nodes.setBehaviors(behaviors)
+	nodes.policy.ChallengeBytesPerSecond /= 5
+	nodes.runFor(10*time.Minute, 0)
+	behaviors[lateCheater] = faultynode.BehaviorAuditOnly
+	nodes.readPiece(lateCheater, firstGateway, rangeBytes)
+	nodes.runFor(2*time.Hour, 0)
+	if facts := nodes.members.Nodes.GetFacts(lateCheater); facts.IsHealthy() {
+		t.Errorf("facts are %b 2 hours after the first failed read, expected an unserving node", facts)
+	}
+}
+
+func TestLargeSubnetsRecoverFromAnOutageInMinutes(t *testing.T) {
+	t.Parallel()
+	const nodeCount, stalledCount = 5000, 750
+	nodes := newServiceFleet(rand.New(rand.NewPCG(1, 2)), settings.Values{}, nodeCount)
+	nodes.setSubnets(func(alias ids.NodeAlias) fleet.SubnetID { return fleet.SubnetID(1 + alias/16) })
+	nodes.policy.ChallengeBytesPerSecond /= 4
+	nodes.runFor(time.Minute, 0)
+	endFault := nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool { return alias <= stalledCount })
+	nodes.runFor(15*time.Minute, 50)
+	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= stalledCount })
+	endFault()
+	nodes.runFor(10*time.Minute, 0)
+	nodes.requireUnserving(t, isNoNode)
 }
