@@ -7,6 +7,7 @@
 **Fix.** A group with an even number of voters and an unreachable intended voter commits its configuration again, with the permission. Every replica that stores that entry
 knows that the last change of voters is committed, so no quorum of the earlier voters can elect a leader.
 
-A member whose disk has hung for 26 s now counts as unreachable too.
+A member whose disk has hung for 26 s now counts as unreachable too. That alone did not help: it answers heartbeats, so the leader stayed, and voters with a
+leader do not complete a poll. A leader without a quorum for the grant now steps down.
 
 **Tests.** `TestReplacedDiskBesideADemotedVoterKeepsPartialPolls` and `TestRestartBesideADeadMemberAndAHungDiskStallsNoGroup`.

@@ -216,6 +216,9 @@ func (g *group) tick() {
 	case g.role == raft.StateLeader && g.mustStepDown():
 		g.logger.Warn("giving up the leadership because the log is not being synced")
 		g.stepDown()
+	case g.leadership != nil && g.isBlockingPartialPoll():
+		g.logger.Warn("giving up the leadership because no quorum can admit a restarted voter")
+		g.stepDown()
 	case g.role == raft.StateLeader:
 		g.raft.Tick()
 		g.expireInstallations()

@@ -68,6 +68,19 @@ func (g *group) planUnreachableDemotion() *pb.Configuration {
 	return joinConfigurations(current, next)
 }
 
+// isBlockingPartialPoll reports whether the leader has no quorum for the Grant that a restarted voter awaits.
+// Raft would keep it, because a voter whose disk hangs still answers heartbeats.
+func (g *group) isBlockingPartialPoll() bool {
+	configuration := g.applied.Configuration
+	awaitsGrant := func(replica *pb.Replica) bool {
+		record := g.leadership.restarts[replica.Id]
+		return replica.IsVoter && record != nil && record.grantIndex == 0
+	}
+	mayAcknowledge := func(voter *pb.Replica) bool { return !awaitsGrant(voter) && !g.node.isLongDown(voter.Member) }
+	return configuration.AllowsPartialPoll && slices.ContainsFunc(configuration.Replicas, awaitsGrant) &&
+		!hasQuorum(configuration, mayAcknowledge)
+}
+
 // isAuthoritative is the value of PollReply.IsAuthoritative.
 func (g *group) isAuthoritative() bool {
 	return g.raft != nil && g.recovery == nil && g.leaderID == raft.None &&
