@@ -325,3 +325,22 @@ func TestUnreachableRegionIsEvaluatedOnlyAtTheAbsenceLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingForARetryDoesNotAgeAChallenge(t *testing.T) {
+	h := newHarness(t, 50)
+	h.runFor(time.Minute)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	h.runUntil("an unanswered retry", 5*time.Minute, func() bool { return h.hasPending() && h.getReputation().Pending[0].Age > 0 })
+	delete(h.behaviors, subject)
+	h.setSetting("containment.retry_interval", "30m")
+	passedCount := h.getReputation().Passed
+	h.runFor(20 * time.Minute)
+	if record := h.getReputation(); !h.hasPending() || record.Passed < passedCount+reputation.SelectiveAttemptLimit {
+		t.Fatalf("reputation is %+v, expected a pending challenge and later passes", record)
+	}
+	if facts := h.getFacts(subject); !facts.IsHealthy() || !facts.IsPaid() {
+		t.Errorf("facts are %b, expected a healthy and paid node", facts)
+	}
+	h.runUntil("the retry", time.Hour, func() bool { return !h.hasPending() })
+	h.requireNoPenalty()
+}

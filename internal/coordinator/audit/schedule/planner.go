@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/reputation"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -96,8 +97,8 @@ func (planner *Planner) getTimer(alias ids.NodeAlias) *nodeTimer {
 }
 
 // PlanRound returns the work due at now. When the budget is short, retries and verdicts get up to half of
-// it. The coverage floor follows, then the other retries, escalation, the other verdicts and stripe audits.
-// It increments IssuedCount in nodes for each draw.
+// it, those of contained nodes first. The coverage floor follows, then the other retries, escalation, the other verdicts
+// and stripe audits. It increments IssuedCount in nodes for each draw.
 func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now clustertime.Time) Round {
 	planner.accrueBudget(policy, now)
 	for index := range planner.timers {
@@ -117,6 +118,13 @@ func (planner *Planner) PlanRound(policy *reputation.Policy, nodes []Node, now c
 		}
 	}
 	reservedCredit := planner.challengeCredit / 2
+	// A contained node gets no uploads until its retry. The limit keeps nodes that never answer from delaying the verdicts.
+	creditAfterContained := planner.challengeCredit * 3 / 4
+	visitNodes(func(node *Node, timer *nodeTimer) {
+		if planner.challengeCredit > creditAfterContained && node.IsOnline() && node.Facts.HasAny(fleet.Contained) {
+			planner.repeatIfDue(&round, policy, node, timer, now)
+		}
+	})
 	visitNodes(func(node *Node, timer *nodeTimer) {
 		if planner.challengeCredit > reservedCredit {
 			planner.repeatIfDue(&round, policy, node, timer, now)
