@@ -119,6 +119,7 @@ Older entries say *witness* for a reporter, *excused* for exempt, *probation* fo
 | | [History check](history-check.md) | Do the promises hold under faults with production's defaults? |
 | | [Power loss](power-loss.md) | Does acknowledged data survive a real power cut? |
 | | [Fleet scale](fleet-scale.md) | What breaks at 20,000 nodes? |
+| | [Coordinators at their limits](limits-at-fleet-size.md) | What keeps working in a reconnection or an overload of that fleet? |
 | | [Where the time goes](fleet-time.md) | What limits the repair of the full fleet? |
 | | [The storm on one machine](storm-on-one-machine.md) | What causes the collapse of the full fleet under repair? |
 | | [Review of the guarantees](promise-review.md), [design review](design-review.md) | What did the reviews find? |

@@ -1,4 +1,4 @@
-# limits-2: an operator's command waits behind the handshakes of a reconnecting fleet
+# limits-2 and limits-4: an operator's command waits behind the handshakes of a reconnecting fleet
 
 **Found by** a model that tested the product. While 18,000 nodes reconnected to three coordinators with one core each, `admin account create` took up to 17.7 s.
 

@@ -131,8 +131,8 @@ func (g *group) tickLeader() {
 	if g.leadership == nil {
 		return
 	}
-	if g.node.tickCount == g.leadership.startTick+1 {
-		g.node.isGossipDue = true // The first report of the term lists all but the fastest quorum as lagging.
+	if g.node.tickCount == g.leadership.startTick+firstResponseTicks {
+		g.node.isGossipDue = true // The earlier reports of the term may list the lagging members wrongly.
 	}
 	g.decayRequestRate()
 	g.checkReadQuorum() // The voters may have changed.

@@ -13,6 +13,9 @@ import (
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
+// firstResponseTicks is the time in which every working follower has answered a new leader.
+const firstResponseTicks = 3
+
 // IsReachable reports whether member is the local node or has sent gossip recently.
 func (n *Node) IsReachable(member string) bool { return member == n.name || n.getGossip(member) != nil }
 
@@ -73,15 +76,21 @@ func (g *group) isWorking(replica *pb.Replica, laggingMembers []string) bool {
 }
 
 // listLaggingMembers returns the members that lack an entry which the leader had committed one to two seconds
-// ago. An idle group also commits an entry each second. Before its first commit, the leader vouches for none.
+// ago. An idle group also commits an entry each second. Until the followers of a new leader can have answered,
+// the report of the previous one stands if it is recent.
 func (g *group) listLaggingMembers() []string {
-	if g.role != raft.StateLeader {
+	isNewLeader := g.leadership == nil || g.node.tickCount-g.leadership.startTick < firstResponseTicks
+	if g.role != raft.StateLeader || isNewLeader && g.hasRecentAnnouncement() {
 		return g.announcement.report.GetLaggingMembers()
 	}
 	return g.findLaggingMembers(g.getProgress())
 }
 
-// findLaggingMembers is listLaggingMembers on the leader.
+func (g *group) hasRecentAnnouncement() bool {
+	return g.announcement.report != nil && g.node.tickCount-g.announcement.tick < gossipExpiryTicks
+}
+
+// findLaggingMembers is listLaggingMembers from the leader's own progress. Before its first commit, every member lags.
 func (g *group) findLaggingMembers(progress map[uint64]tracker.Progress) (members []string) {
 	for _, replica := range g.applied.Configuration.Replicas {
 		if g.leadership == nil || progress[replica.Id].Match < g.leadership.commitSamples[0] {

@@ -126,3 +126,25 @@ func TestRestartIgnoresAReplacedMemberThatBrieflyRanWithAnEmptyDisk(t *testing.T
 		s.waitUntilAllServed(10 * time.Second)
 	})
 }
+
+func TestLeadershipTransfersMakeNoGroupDependOnAZone(t *testing.T) {
+	runZoneScenario(t, 5, 5, func(s *simulation) {
+		s.advance(adaptationTimeout)
+		termCount := s.report["leader_terms"]
+		drained := s.members[0].process
+		drained.run(drained.node.Drain)
+		for range 300 {
+			s.advance(10 * time.Millisecond)
+			for _, p := range s.listProcesses() {
+				for _, zone := range p.node.ListZones() {
+					if zone.DependentGroupCount > 0 {
+						failf("%s reports that %d groups depend on %s, expected none", p.member.name, zone.DependentGroupCount, zone.Name)
+					}
+				}
+			}
+		}
+		if s.report["leader_terms"] == termCount {
+			failf("no leadership has moved, expected those of %s", drained.member.name)
+		}
+	})
+}
