@@ -8,6 +8,8 @@ A model that tested the product found it. When a gateway's coordinator connectio
 **Fix.** A timeout of 2 s lasts for 4 s, and one of 4 s for 16 s. A large message is repeated at once, and so still reaches the long timeouts, which last for a minute.
 Stalls that are over 4 s apart no longer add up. Only three in a row still raise the timeout for the stalls of the next minute.
 
+On separate processes with a stall every 10 s, four requests took 1.6, 2.5, 4.6 and 8.5 s before, and 1.5 to 1.8 s after.
+
 **Cost.** On a slow link, a message that takes 1 to 4 s is more often sent again.
 
 **Earlier attempts.** The doubling lets a large message pass a slow link, on which small ones are answered quickly too.
