@@ -34,6 +34,9 @@ func newAdoptCommand() *cobra.Command {
 		err := storagenode.AdoptStore(command.Context(), dataDirectory, func(adoption storagenode.Adoption) error {
 			_, err := fmt.Fprintf(output, "The directory has %d pieces. The network lists %d for this node.\n",
 				adoption.StoredPieceCount, adoption.ListedPieceCount)
+			if err == nil && adoption.Damage != nil {
+				_, err = fmt.Fprintf(output, "That count may include pieces that are lost: %v\n", adoption.Damage)
+			}
 			if err != nil || isConfirmed {
 				return err
 			}
@@ -57,6 +60,8 @@ func describeMissingPieces(ctx context.Context, adoption storagenode.Adoption) s
 	switch {
 	case err != nil:
 		return fmt.Sprintf("The directory may lack listed pieces, whatever these totals are. Their comparison has failed: %v", err)
+	case result.MissingPieceCount == 0 && adoption.Damage != nil:
+		return fmt.Sprintf("A comparison with %d of %d shards has found no further loss.", result.ComparedShardCount, result.ShardCount)
 	case result.MissingPieceCount == 0:
 		return fmt.Sprintf("A comparison with %d of %d shards has found no missing piece.", result.ComparedShardCount, result.ShardCount)
 	default:

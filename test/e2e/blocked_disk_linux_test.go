@@ -50,7 +50,9 @@ func TestNodeServesReadsWhileItsFileSystemBlocksWrites(t *testing.T) {
 	dataDirectory := filepath.Join(mountPoint, "node")
 	testcheck.RequireNoError(t, cluster.Terminate(node.Name))
 	testcheck.RequireNoError(t, exec.Command("cp", "-a", node.DataDirectory, dataDirectory).Run())
-	testcheck.RequireNoError(t, cluster.StartWith(node.Name, "nimbara-node", "run", "--data-dir", dataDirectory))
+	// An idle node has one processor, unless it inherits GOMAXPROCS. A second one would conceal the pause.
+	testcheck.RequireNoError(t, cluster.StartWith(node.Name,
+		"/usr/bin/env", "GOMAXPROCS=1", cluster.GetProgramPath("nimbara-node"), "run", "--data-dir", dataDirectory))
 	waitForNextHeartbeat(t, cluster, node)
 
 	_, err = cluster.Client.CreateBucket(t.Context(), "bucket")

@@ -186,3 +186,7 @@ func (log *logFile) endsWithDamage() bool {
 	followsLastRecord := func(part byteRange) bool { return part.end > log.size }
 	return log.isRetained || slices.ContainsFunc(log.unparsedRanges, followsLastRecord)
 }
+
+// GetAcceptedLoss returns the ErrIncomplete that Options.AcceptsLoss has prevented, or nil. The index, and so Usage and
+// the lists of pieces, may still have the erased and the truncated pieces.
+func (store *Store) GetAcceptedLoss() error { return store.acceptedLoss }

@@ -1,6 +1,7 @@
 package piecestore
 
 import (
+	"cmp"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,23 @@ const (
 	// secondSampleSize measures a loss of 1% with a standard error of 0.16%.
 	secondSampleSize = 4096
 )
+
+// checkNewErasedRecords is checkErasedRecords, and sets lastErasedLog. The logs up to the saved one are exempt for as long
+// as the loss that was accepted in them exceeds the limit.
+func (store *Store) checkNewErasedRecords(options Options) error {
+	concurrency := cmp.Or(options.prefetchCount, defaultPrefetchCount)
+	err := store.checkErasedRecords(concurrency)
+	summary := store.getLogSummary()
+	switch {
+	case err == nil:
+	case options.AcceptsLoss:
+		store.lastErasedLog = store.activeLog.number
+	case summary != nil && summary.LastErasedLog > 0:
+		store.lastErasedLog = logNumber(summary.LastErasedLog)
+		err = store.checkErasedRecords(concurrency)
+	}
+	return err
+}
 
 // checkErasedRecords queues the erased pieces that it finds, and returns ErrIncomplete if they are over 1/maxLossDivisor
 // of the sample. Only recovery calls it.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 func TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted(t *testing.T) {
@@ -21,12 +22,14 @@ func TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted(t *testing.T)
 		putEachPiece(t, store, pieces[len(pieces)/2:]...)
 		testcheck.RequireNoError(t, errors.Join(store.SaveManifest(1), store.Compact(t.Context())))
 		var kept []Piece
+		var erased []ids.PieceID
 		for index, piece := range pieces {
 			stored := store.findEntry(piece.ID)
 			if index%test.erasedPeriod != 0 || store.logs[stored.location.log].indexFileSize == 0 {
 				kept = append(kept, piece)
 				continue
 			}
+			erased = append(erased, piece.ID)
 			file, offset := findRecord(store, piece.ID)
 			clear(file.content[offset:stored.getRange().end])
 		}
@@ -40,11 +43,20 @@ func TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted(t *testing.T)
 		if test.isRefused && (len(store.TakeDamagedPieces()) == 0 || store.GetDiskFault() == nil) {
 			t.Errorf("%+v: disk fault is %v, expected one, and damaged pieces to report", test, store.GetDiskFault())
 		}
+		if errors.Is(store.GetAcceptedLoss(), ErrIncomplete) != test.isRefused {
+			t.Errorf("%+v: the accepted loss is %v", test, store.GetAcceptedLoss())
+		}
 		testcheck.RequireNoError(t, store.SaveInventory())
 		for range 2 {
 			store = openTestStore(t, root, allocation)
 			testcheck.RequireNoError(t, store.SaveInventory())
 		}
 		requireStored(t, store, kept...)
+
+		testcheck.RequireNoError(t, store.Purge(erased))
+		store = openTestStore(t, root, allocation)
+		if store.lastErasedLog != 0 {
+			t.Errorf("%+v: the logs up to %d are exempt without an erased piece, expected none", test, store.lastErasedLog)
+		}
 	}
 }

@@ -44,17 +44,12 @@ func (store *Store) recoverState(options Options) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		store.recoverOtherFile(name, files[name].size)
 	}
-	if err := store.checkCompleteness(); err != nil && !options.AcceptsLoss {
-		return err
+	store.acceptedLoss = store.checkCompleteness()
+	if store.acceptedLoss == nil || options.AcceptsLoss {
+		store.acceptedLoss = errors.Join(store.acceptedLoss, store.checkNewErasedRecords(options))
 	}
-	if summary := store.getLogSummary(); summary != nil {
-		store.lastErasedLog = logNumber(summary.LastErasedLog)
-	}
-	if err := store.checkErasedRecords(cmp.Or(options.prefetchCount, defaultPrefetchCount)); err != nil {
-		if !options.AcceptsLoss {
-			return err
-		}
-		store.lastErasedLog = store.activeLog.number
+	if store.acceptedLoss != nil && !options.AcceptsLoss {
+		return store.acceptedLoss
 	}
 	// The evidence that an index file is stale ends with the next inventory or ID file.
 	for _, name := range staleIndexFiles {

@@ -110,6 +110,8 @@ type Store struct {
 	// recoveryFault is set if Open could not sync what it recovered. The index may then
 	// name records that are not durable, so no log is written or removed until the next Open.
 	recoveryFault error
+	// acceptedLoss is the ErrIncomplete that Options.AcceptsLoss has prevented, or nil.
+	acceptedLoss error
 	// lastErasedLog is LogSummary.LastErasedLog. Only Open writes it.
 	lastErasedLog logNumber
 	// supersededEntries awaits restoreSupersededRecords during Open.

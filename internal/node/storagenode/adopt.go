@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ type Adoption struct {
 	StoredPieceCount int64
 	// ListedPieceCount is 0 if the cluster does not know the node.
 	ListedPieceCount uint64
+	// Damage, if not nil, concerns pieces that StoredPieceCount and ComparePieces may count as present.
+	Damage error
 
 	node *node
 }
@@ -89,7 +92,8 @@ func AdoptStore(ctx context.Context, dataDirectory string, confirm func(Adoption
 	}
 	adoption := Adoption{
 		StoredPieceCount: store.GetUsage().PieceCount, ListedPieceCount: record.GetListedPieceCount(),
-		node: &node{member: loaded, store: store, logger: slog.New(slog.DiscardHandler)},
+		Damage: cmp.Or(store.GetAcceptedLoss(), store.GetDiskFault()),
+		node:   &node{member: loaded, store: store, logger: slog.New(slog.DiscardHandler)},
 	}
 	adoption.node.session.Store(saved)
 	if err := confirm(adoption); err != nil {
