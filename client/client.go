@@ -177,8 +177,8 @@ type sharedState struct {
 	deletionBatches *overload.Gate
 	// pollingPermits has a semaphore for each phase, so that no commit queues behind the start of a write.
 	pollingPermits map[admission.Phase]*fairshare.Semaphore
-	// lateTicketCount counts the ticket requests that were answered after they had met an outage.
-	lateTicketCount atomic.Int64
+	// lateTicketTimes has the time.Time at which each ids.ShardID last answered a ticket request that had met an outage.
+	lateTicketTimes sync.Map
 	// getCongestedReadCount is that of scheduler, except in tests.
 	getCongestedReadCount func() int64
 

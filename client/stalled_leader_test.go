@@ -126,3 +126,29 @@ func TestUploadsResumeOverASlowLinkAfterAnOutage(t *testing.T) {
 		testcheck.RequireNoError(t, uploads.Wait())
 	})
 }
+
+func TestReturnOfOneShardProlongsNoUploadToAnother(t *testing.T) {
+	runInVirtualTime(t, 40, func(t *testing.T, cluster *fakeCluster) {
+		const timeout = 10 * time.Second
+		cluster.options.MetadataTimeout = timeout
+		coordinator := startFailingCoordinator(t, cluster, faultPaused)
+		failingKey := coordinator.makeKeys(2, 1)[0]
+		cluster.runLocked(func() {
+			cluster.admitRequest = func(request any) error {
+				if begin, isBegin := request.(*pb.BeginSegmentRequest); isBegin && begin.GetKey() == failingKey {
+					return ErrUnavailable
+				}
+				return nil
+			}
+		})
+		time.AfterFunc(timeout/2, func() { coordinator.fault.Store(faultNone) })
+		var returning errgroup.Group
+		returning.Go(func() error { return coordinator.putSmallObject(t.Context(), coordinator.makeKeys(1, 1)[0]) })
+		startedAt := time.Now()
+		err := coordinator.putSmallObject(t.Context(), failingKey)
+		if duration := time.Since(startedAt); !errors.Is(err, ErrUnavailable) || duration > timeout*3/2 {
+			t.Errorf("the upload ended after %s, expected ErrUnavailable after %s; error: %v", duration, timeout, err)
+		}
+		testcheck.RequireNoError(t, returning.Wait())
+	})
+}

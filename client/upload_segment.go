@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/nodeload"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/rpc/admission"
@@ -21,6 +22,8 @@ const (
 	// maxOutageRestarts bounds how often a segment or a batch of deletions returns its reservation during an
 	// outage and begins again. After that it keeps the reservation, so a flapping shard cannot starve it.
 	maxOutageRestarts = 3
+	// maxTicketRepetitions follow a request that timed out after its shard had returned.
+	maxTicketRepetitions = 2
 	// maxTicketDelay is negligible against the lifetime of a ticket.
 	maxTicketDelay = time.Second
 )
@@ -122,20 +125,15 @@ func (upload *upload) requestTicket(
 					})
 			})
 	}
-	lateTickets := &client.shared.lateTicketCount
-	lateTicketCount := lateTickets.Load()
 	for range maxOutageRestarts {
 		begin, err = callBegin(router.WithOutageObserver(ctx, func() { memory.releaseForOutage(ctx) }))
 		if memory.pieces != nil || ctx.Err() != nil {
 			return target, begin, cmp.Or(err, ctx.Err())
 		}
-		hasTimedOut := errors.Is(err, context.DeadlineExceeded)
-		if hasTimedOut && lateTickets.Load() != lateTicketCount {
-			begin, err = repeatWithMemory(ctx, memory, callBegin)
+		client.shared.recordLateTicket(target.shard, err)
+		if errors.Is(err, context.DeadlineExceeded) {
+			begin, err = client.shared.repeatWithMemory(ctx, target.shard, memory, callBegin, err)
 			return target, begin, err
-		}
-		if !hasTimedOut && !errors.Is(err, ErrUnavailable) {
-			lateTickets.Add(1)
 		}
 		if err != nil {
 			return target, begin, err
@@ -149,17 +147,38 @@ func (upload *upload) requestTicket(
 	return target, begin, err
 }
 
-// repeatWithMemory follows a ticket request that timed out after its outage had ended, behind the others that had waited.
-// The reservation bounds the requests that now share the link. The first can still queue behind the abandoned ones.
-func repeatWithMemory(
-	ctx context.Context, memory *segmentMemory, callBegin func(context.Context) (*metadatapb.BeginSegmentResponse, error),
-) (*metadatapb.BeginSegmentResponse, error) {
+// recordLateTicket takes the result of a ticket request that has met an outage. A gateway has no slow link.
+func (shared *sharedState) recordLateTicket(shard ids.ShardID, err error) {
+	if shared.options.Certificate == nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrUnavailable) {
+		shared.lateTicketTimes.Store(shard, time.Now())
+	}
+}
+
+func (shared *sharedState) hasLateTicketWithin(shard ids.ShardID, duration time.Duration) bool {
+	answeredAt, _ := shared.lateTicketTimes.Load(shard)
+	lastTime, _ := answeredAt.(time.Time)
+	return time.Since(lastTime) < duration
+}
+
+// repeatWithMemory follows a ticket request that timed out with err. If its shard has answered others meanwhile, it has
+// queued behind them on the link, and is repeated. The reservation bounds the requests that then share the link, of which
+// the first can still queue behind the abandoned ones. A shard that stops answering ends all repetitions.
+func (shared *sharedState) repeatWithMemory(
+	ctx context.Context, shard ids.ShardID, memory *segmentMemory,
+	callBegin func(context.Context) (*metadatapb.BeginSegmentResponse, error), err error,
+) (begin *metadatapb.BeginSegmentResponse, _ error) {
+	timeout := shared.options.MetadataTimeout
+	if !shared.hasLateTicketWithin(shard, timeout) {
+		return nil, err
+	}
 	if err := memory.reserveMemory(ctx); err != nil {
 		return nil, err
 	}
-	begin, err := callBegin(ctx)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return callBegin(ctx)
+	for range maxTicketRepetitions {
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && shared.hasLateTicketWithin(shard, maxTicketRepetitions*timeout) {
+			begin, err = callBegin(ctx)
+			shared.recordLateTicket(shard, err)
+		}
 	}
 	return begin, err
 }
