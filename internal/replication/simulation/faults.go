@@ -127,7 +127,7 @@ func (s *simulation) damageDisk(target *member, duration time.Duration, damage f
 		}
 	}
 	damageLimit := s.parameters.replicaCount / 2
-	if s.hasDemotedVoter() && !s.parameters.mayLoseQuorum {
+	if s.parameters.preservesQuorum && s.hasDemotedVoter() {
 		damageLimit--
 	}
 	if damagedCount > damageLimit {

@@ -224,13 +224,13 @@ func TestGuaranteesHoldWhileAVoterIsDemoted(t *testing.T) {
 		s.parameters.hasZones = s.random.IntN(2) == 0
 		s.parameters.replacementTimeout = choose(s.random, 0, 0, 15*time.Second)
 		hasOverrides := s.random.IntN(3) == 0
-		s.parameters.mayLoseQuorum = !hasOverrides && s.random.IntN(2) == 0
+		s.parameters.preservesQuorum = hasOverrides || s.random.IntN(2) != 0
 		return s.execute(func() {
 			s.runBareMajorityFaults(hasOverrides)
-			if s.parameters.mayLoseQuorum {
-				s.advance(healingTimeout)
-			} else {
+			if s.parameters.preservesQuorum {
 				s.checkLiveness()
+			} else {
+				s.advance(healingTimeout)
 			}
 		})
 	})

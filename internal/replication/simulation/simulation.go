@@ -94,8 +94,8 @@ type parameters struct {
 	hasZones bool
 	// replacementTimeout is zero if no member is replaced automatically.
 	replacementTimeout time.Duration
-	// mayLoseQuorum lets as many disks lose data while a voter is demoted as at other times.
-	mayLoseQuorum bool
+	// preservesQuorum lets one disk fewer lose data while a voter is demoted.
+	preservesQuorum bool
 }
 
 func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
