@@ -9,6 +9,7 @@ predicted a call's duration from earlier ones, which no sudden fault follows.
 That runs in a child process, because a process with a blocked thread cannot exit.
 
 **Test.** `TestNodeServesReadsWhileItsFileSystemBlocksWrites` freezes the file system of a node's process. With the raw calls restored, that node stays offline.
+The test sets `GOMAXPROCS=1`, because it passed with them when the node inherited a higher value.
 
 **Cost.** Three alternating runs of `node-machine --duration 5s --clients 30`, on ext4 at a load average near 100. The get is the same code in both rows.
 

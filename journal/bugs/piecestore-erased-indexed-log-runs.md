@@ -8,6 +8,9 @@ ran from it, which made the complete original outdated, and was suspended.
 **Fix.** It reads the headers of about 256 pieces. If one is invalid, it reads about 4,096, reports the erased ones, and refuses the store above 1%. The sample depends only on the
 records' locations, so a restart reaches the same result.
 
+A review found that a hung sector under a sampled header would then block every start. So a start abandons the sample after 20 s without progress
+(`TestHungSectorOfASampledRecordDoesNotPreventTheStart`).
+
 **Rejected.** Counting every erased piece would take days on a full hard disk. Recording an accepted estimate would refuse the adopted store again whenever the next estimate
 is higher, so `adopt` exempts the existing logs instead.
 

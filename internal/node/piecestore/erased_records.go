@@ -3,8 +3,8 @@ package piecestore
 import (
 	"cmp"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"time"
 )
 
 // Open does not scan a log that has an index file. An interrupted copy can leave such a log with its size and without its
@@ -66,25 +66,54 @@ func (store *Store) findErasedRecords(targetSize int64, concurrency int) (erased
 		hash = (hash ^ hash>>32) * fibonacciMultiplier
 		return hash>>32 < hashLimit && stored.trashEpoch == 0
 	})
-	isErased := make([]bool, len(sample))
-	var reads errgroup.Group
-	reads.SetLimit(concurrency)
-	for index, stored := range sample {
+	sampleSize = len(sample)
+	checks := make(chan headerCheck, sampleSize)
+	for _, stored := range sample {
 		log := store.logs[stored.location.log]
 		if log.indexFileSize > 0 && log.number > store.lastErasedLog && stored.getRange().end <= log.fileSize {
-			reads.Go(func() error {
-				isErased[index] = store.hasInvalidHeader(log, stored)
-				return nil
-			})
+			checks <- headerCheck{entry: stored, log: log}
 		}
 	}
-	_ = reads.Wait() // No read returns an error.
-	for index, stored := range sample {
-		if isErased[index] {
-			erased = append(erased, stored)
+	close(checks)
+	erased = store.runHeaderChecks(checks, concurrency)
+	slices.SortFunc(erased, compareLocations)
+	return erased, sampleSize
+}
+
+type headerCheck struct {
+	entry
+	log       *logFile
+	isInvalid bool
+}
+
+// runHeaderChecks returns the records of the closed channel checks whose header is invalid. It abandons the remaining
+// reads once none has ended for blockedDiskTimeout, because a hung sector would otherwise block every start.
+func (store *Store) runHeaderChecks(checks <-chan headerCheck, concurrency int) (erased []entry) {
+	checkCount := len(checks)
+	results := make(chan headerCheck, checkCount)
+	for range min(concurrency, checkCount) {
+		go func() {
+			for check := range checks {
+				check.isInvalid = store.hasInvalidHeader(check.log, check.entry)
+				results <- check
+			}
+		}()
+	}
+	for range checkCount {
+		select {
+		case check := <-results:
+			if check.isInvalid {
+				erased = append(erased, check.entry)
+			}
+		case <-time.After(blockedDiskTimeout):
+			store.logger.Warn("a read is blocked; starting without the rest of the sample", "timeout", blockedDiskTimeout)
+			for len(checks) > 0 {
+				<-checks
+			}
+			return erased
 		}
 	}
-	return erased, len(sample)
+	return erased
 }
 
 func (store *Store) hasInvalidHeader(log *logFile, stored entry) bool {

@@ -3,6 +3,8 @@ package piecestore
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -59,4 +61,41 @@ func TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted(t *testing.T)
 			t.Errorf("%+v: the logs up to %d are exempt without an erased piece, expected none", test, store.lastErasedLog)
 		}
 	}
+}
+
+// fileWithHungStart blocks each read of its first byte until resumed is closed.
+type fileWithHungStart struct {
+	File
+	resumed <-chan struct{}
+}
+
+func (file fileWithHungStart) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset == 0 {
+		<-file.resumed
+	}
+	return file.File.ReadAt(buffer, offset)
+}
+
+func TestHungSectorOfASampledRecordDoesNotPreventTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := newMemoryDirectory()
+		store := openTestStore(t, root, smallAllocation)
+		pieces := newPieces(14, 10_000) // A log holds 12.
+		putEachPiece(t, store, pieces...)
+		testcheck.RequireNoError(t, errors.Join(store.SaveManifest(1), store.Compact(t.Context())))
+		hungFile, _ := findRecord(store, pieces[0].ID)
+		resumed := make(chan struct{})
+		defer close(resumed)
+		startedAt := time.Now()
+		store, err := openDirectory(root, Options{Allocation: smallAllocation, WrapFile: func(_ string, opened File) File {
+			if opened == File(hungFile) {
+				return fileWithHungStart{opened, resumed}
+			}
+			return opened
+		}})
+		if elapsed := time.Since(startedAt); err != nil || elapsed != blockedDiskTimeout {
+			t.Fatalf("Open returned %v after %s, expected nil after %s", err, elapsed, blockedDiskTimeout)
+		}
+		requireStored(t, store, pieces[12:]...)
+	})
 }
