@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/spillfile"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -138,6 +139,8 @@ type hungSpool struct {
 	*spillfile.Spool
 	t             *testing.T
 	maxEntryCount int
+	// readDuration, if not 0, lets each read succeed after that time.
+	readDuration time.Duration
 }
 
 func (spool *hungSpool) AddEntry(blocks [][]byte) (*spillfile.Entry, error) {
@@ -148,17 +151,25 @@ func (spool *hungSpool) AddEntry(blocks [][]byte) (*spillfile.Entry, error) {
 	return spool.Spool.AddEntry(blocks)
 }
 
-func (spool *hungSpool) ReadEntry(*spillfile.Entry, [][]byte) error {
+func (spool *hungSpool) ReadEntry(entry *spillfile.Entry, blocks [][]byte) error {
+	if spool.readDuration != 0 && poll.SleepFor(spool.t.Context(), spool.readDuration) == nil {
+		return spool.Spool.ReadEntry(entry, blocks)
+	}
 	<-spool.t.Context().Done()
 	return spool.t.Context().Err()
 }
 
 func TestUrgentRepairContinuesWhileTheSpoolHangs(t *testing.T) {
 	const segmentCount, initialHealth, urgentThreshold = 6, 30, 41
-	for name, maxEntryCount := range map[string]int{"first write": 0, "later write": 10, "reads": math.MaxInt} {
+	for name, fault := range map[string]hungSpool{
+		"first write": {}, "later write": {maxEntryCount: 10}, "reads": {maxEntryCount: math.MaxInt},
+		"slow reads": {maxEntryCount: math.MaxInt, readDuration: 6 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-				cluster.spool = &hungSpool{Spool: spillfile.NewSpool(t.TempDir(), 1<<30), t: t, maxEntryCount: maxEntryCount}
+				fault.Spool = spillfile.NewSpool(t.TempDir(), 1<<30)
+				fault.t = t
+				cluster.spool = &fault
 				// A job does not fit beside the pieces of one write to the spool.
 				cluster.workerMemoryBudget = 7 * largeSize / 2
 				cluster.addSegments(segmentCount, largeSize, ids.MinimumCommitPieces)

@@ -25,7 +25,7 @@ const (
 	minSpoolAge = 500 * time.Millisecond
 	// One write to the spool frees at least the budget divided by spoolBatchDivisor.
 	spoolBatchDivisor = 16
-	// spoolTimeout is the time without a written piece, or the duration of a read, from which the spool counts as failing.
+	// spoolTimeout is the time without a written piece, or the wait for a reader, from which the spool counts as failing.
 	spoolTimeout = 5 * time.Second
 	// hungReadAge is the time without a finished read from which the spooled pieces are rebuilt instead of awaited.
 	hungReadAge = 2 * spoolTimeout
@@ -280,7 +280,7 @@ type loadedPiece struct {
 	err    error
 }
 
-// loadAndSendCall reads the pieces of spooledWrites, and then sends call. After spoolTimeout, the call's pieces return to
+// loadAndSendCall reads the pieces of spooledWrites, and then sends call. After a timeout, the call's pieces return to
 // the queue instead, so that a hung disk holds neither a link nor memoryLimits.send.
 func (delivery *delivery) loadAndSendCall(call *writeCall, spooledWrites []*pieceWrite) {
 	copies := make([]piece, len(spooledWrites))
@@ -288,49 +288,63 @@ func (delivery *delivery) loadAndSendCall(call *writeCall, spooledWrites []*piec
 		copies[index] = piece{task: write.piece.task, spoolEntry: write.piece.spoolEntry}
 	}
 	delivery.worker.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(delivery.ctx, spoolTimeout)
-		defer cancel()
-		results := make(chan []loadedPiece, 1)
-		if delivery.spool.readers.Acquire(ctx, 1) == nil {
-			// Run does not wait for a disk.
-			go func() {
-				defer delivery.spool.readers.Release(1)
-				results <- delivery.spool.readPieces(delivery.worker.Spool, copies)
-			}()
-		}
-		var loaded []loadedPiece
-		select {
-		case loaded = <-results:
-		case <-ctx.Done():
-		}
-		delivery.postEvent(func() { delivery.handleLoadedPieces(call, spooledWrites, loaded) })
+		loaded, isHung := delivery.spool.loadPieces(delivery.ctx, delivery.worker.Spool, copies)
+		delivery.postEvent(func() { delivery.handleLoadedPieces(call, spooledWrites, loaded, isHung) })
 	})
 }
 
-func (spool *spoolState) readPieces(file Spool, pieces []piece) []loadedPiece {
+// loadPieces returns nil after spoolTimeout without a free reader, or hungReadAge for one piece. The wait for a reader
+// does not shorten that, so a slow disk wastes no read.
+func (spool *spoolState) loadPieces(ctx context.Context, file Spool, pieces []piece) (loaded []loadedPiece, isHung bool) {
+	waitContext, cancel := context.WithTimeout(ctx, spoolTimeout)
+	defer cancel()
+	if spool.readers.Acquire(waitContext, 1) != nil {
+		return nil, spool.areReadsHung(time.Now())
+	}
+	results := make(chan loadedPiece, len(pieces))
+	// Run does not wait for a disk.
+	go func() {
+		defer spool.readers.Release(1)
+		spool.readPieces(file, pieces, results)
+	}()
+	timer := time.NewTimer(hungReadAge)
+	defer timer.Stop()
+	for range pieces {
+		select {
+		case result := <-results:
+			loaded = append(loaded, result)
+			timer.Reset(hungReadAge)
+		case <-timer.C:
+			return nil, true
+		case <-ctx.Done():
+			return nil, false
+		}
+	}
+	return loaded, false
+}
+
+func (spool *spoolState) readPieces(file Spool, pieces []piece, results chan<- loadedPiece) {
 	if spool.readerCount.Load() == 0 {
 		spool.readProgressAt.Store(new(time.Now()))
 	}
 	spool.readerCount.Add(1)
 	defer spool.readerCount.Add(-1)
-	loaded := make([]loadedPiece, len(pieces))
 	for index := range pieces {
 		piece := &pieces[index]
 		for _, stripes := range transfer.SplitStripes(piece.task.layout.GetFullRange()) {
 			piece.allocateBlock(stripes)
 		}
-		loaded[index] = loadedPiece{blocks: piece.blocks, err: file.ReadEntry(piece.spoolEntry, listBlockBytes(piece.blocks))}
+		results <- loadedPiece{blocks: piece.blocks, err: file.ReadEntry(piece.spoolEntry, listBlockBytes(piece.blocks))}
 		spool.readProgressAt.Store(new(time.Now()))
 	}
-	return loaded
 }
 
-// handleLoadedPieces drops the pieces that could not be read. loaded is nil after a timeout.
-func (delivery *delivery) handleLoadedPieces(call *writeCall, spooledWrites []*pieceWrite, loaded []loadedPiece) {
+// handleLoadedPieces drops the pieces that could not be read. It takes the results of loadPieces.
+func (delivery *delivery) handleLoadedPieces(call *writeCall, spooledWrites []*pieceWrite, loaded []loadedPiece, isHung bool) {
 	if loaded == nil {
 		delivery.reportSpoolProblem(errSpoolReadHangs)
 	}
-	if loaded == nil && delivery.spool.areReadsHung(delivery.now) {
+	if isHung {
 		for _, write := range spooledWrites {
 			delivery.dropSpooledPieces(write.piece.task)
 		}

@@ -1,0 +1,11 @@
+# gates-3: a spool with slow reads stopped urgent repair
+
+**Found by** a model that tested the fix of [scale-12](scale-12-unreadable-spool-stalls-its-segments.md). With 60 ms for each read of 128 KiB, 21 of 24 segments stayed urgent.
+v0.4.0 has it too.
+
+**Cause.** One timeout of 5 s covered the wait for a reader and the read. In a long queue each read began just before it, and was discarded. Those reads counted as progress,
+so the spool did not count as hung either.
+
+**Fix.** A call that has a reader waits 10 s for each piece, from its own start. If that passes, the spooled pieces of its segments are dropped and rebuilt.
+
+**Test.** The case "slow reads" of `TestUrgentRepairContinuesWhileTheSpoolHangs` fails without the fix.
