@@ -13,6 +13,10 @@ records a stale offset, or a key from the first moments after an outage would ex
 **Rejected.** Shortening every expiry when an outage is recorded writes every key at each failover, and clocks that are briefly ahead would end keys for good.
 Now those keys return with the correction, so revocations and evictions still go by the replicated clock.
 
+**Regression.** A model that read the fix found that it used the median of the clocks. A coordinator that restarts with a clock ahead while another is down can win its
+own tie, and would refuse valid keys. One attempt to show that on real processes timed out. Requests now go by the time that most clocks have reached (`TestOneClockThatIsAheadEndsNoKey`). If that coordinator leads the control group, it still
+records its own offset, so an expiring key cannot manage keys and a token admits no node until the tie ends.
+
 **Unchanged.** The grace of the order key stays in replicated time, like the orders that it covers.
 
 **Test.** `TestKeyExpiresByTheWallClockToo`, `TestOutageProlongsNoKeyAndNoToken`, `TestOutageProlongsNoRecordOfVersion4` and

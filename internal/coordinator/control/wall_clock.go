@@ -14,8 +14,8 @@ import (
 // minOffsetChange exceeds the usual delay between reading the wall clock and appending the entry.
 const minOffsetChange = 100 * time.Millisecond
 
-// earliestPossibleDate precedes the first release by a year. An earlier date is that of a clock that has been reset.
-var earliestPossibleDate = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+// EarliestPossibleDate precedes the first release by a year. An earlier date is that of a clock that has been reset.
+var EarliestPossibleDate = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // wallClock maps control time, which stops without a leader, to dates.
 type wallClock struct {
@@ -57,7 +57,7 @@ func (state *State) GetTrustedClockOffset(now clustertime.Time) time.Duration {
 	var trustedAt clustertime.Time
 	for _, record := range *cmp.Or(state.wallClock.offsets.Load(), &[]*controlpb.ClockOffset{}) {
 		latestOffset = time.Duration(record.Offset)
-		if record.Since+record.Offset < earliestPossibleDate.UnixNano() {
+		if record.Since+record.Offset < EarliestPossibleDate.UnixNano() {
 			continue // The correction of such clocks would be distrusted for decades.
 		}
 		since := clustertime.Time(record.Since)

@@ -119,7 +119,7 @@ func (authorizer *Authorizer) findIdentity(accessKey string) (Identity, error) {
 	if key == nil || !control.IsKeyValid(key, group.GetTime()) {
 		return Identity{}, errInvalidCredential
 	}
-	if key.ExpiryDate != 0 && control.HasPassedExpiryDate(key, group.GetWallTime().UnixNano()) {
+	if key.ExpiryDate != 0 && control.HasPassedExpiryDate(key, authorizer.replica.getExpiryTime()) {
 		return Identity{}, errInvalidCredential
 	}
 	account := state.GetAccount(ids.AccountID(key.AccountId))

@@ -40,7 +40,7 @@ func (service *nodeService) Join(ctx context.Context, request *nodepb.JoinReques
 		}
 		group := service.replica.group
 		isRejoin := request.HasJoined || mayHavePieces(ctx, request)
-		return state.CheckJoinToken(state.GetJoinToken(digest), isRejoin, group.GetTime(), group.GetWallTime().UnixNano())
+		return state.CheckJoinToken(state.GetJoinToken(digest), isRejoin, group.GetTime(), service.replica.getExpiryTime())
 	})
 	if errors.Is(err, rpcerror.ErrPermissionDenied) && request.HasPieces && state.GetIncarnation() != 0 {
 		service.config.Logger.Warn("node with pieces needs a new join token",

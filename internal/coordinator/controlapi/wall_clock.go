@@ -53,6 +53,15 @@ func (server *Server) proposeDatedCommand(ctx context.Context, command *controlp
 	return control.ProposeCore(ctx, server.replica.group, command)
 }
 
+// getExpiryTime returns the Unix nanoseconds by which keys and tokens pass their expiry dates. It is the time that most
+// clocks have reached, so that one which is ahead wins no tie. Without enough readings, it is the best estimate.
+func (replica *replica) getExpiryTime() int64 {
+	if confirmedTime := replica.group.GetConfirmedWallTime(); confirmedTime.After(control.EarliestPossibleDate) {
+		return confirmedTime.UnixNano()
+	}
+	return replica.group.GetWallTime().UnixNano()
+}
+
 // convertAccountTimes returns a copy of account, which may be nil, with times of the wall clock.
 func (server *Server) convertAccountTimes(account *controlpb.Account) *controlpb.Account {
 	if account == nil {

@@ -58,3 +58,35 @@ func TestFirstCommandAfterAnOutageGetsACurrentDate(t *testing.T) {
 		}
 	})
 }
+
+// disagreeingGroup has the clocks of a coordinator that has found no majority.
+type disagreeingGroup struct {
+	*replicationtest.Group
+	estimate, confirmed time.Time
+}
+
+func (group *disagreeingGroup) GetWallTime() time.Time          { return group.estimate }
+func (group *disagreeingGroup) GetConfirmedWallTime() time.Time { return group.confirmed }
+
+func TestOneClockThatIsAheadEndsNoKey(t *testing.T) {
+	state := control.NewState()
+	group := &disagreeingGroup{Group: replicationtest.NewGroup(ids.ControlGroup, state)}
+	for _, operation := range []*controlpb.OperatorCommand{
+		{Operation: &controlpb.OperatorCommand_CreateAccount{CreateAccount: &controlpb.CreateAccount{Name: "acme"}}},
+		{Operation: &controlpb.OperatorCommand_CreateKey{
+			CreateKey: &controlpb.CreateKey{Id: "key", AccountName: "acme", Lifetime: int64(time.Hour)},
+		}},
+	} {
+		_, err := control.ProposeCore(t.Context(), group, &controlpb.Command{Operation: &controlpb.Command_Operator{Operator: operation}})
+		testcheck.RequireNoError(t, err)
+	}
+	createdAt := replicationtest.StartTime.ToUTC()
+	group.estimate = createdAt.Add(2 * time.Hour)
+	authorizer := &Authorizer{replica: &replica{state: state, group: group}}
+	for confirmed, isValid := range map[time.Time]bool{createdAt: true, group.estimate: false, time.Unix(60, 0): false} {
+		group.confirmed = confirmed
+		if _, err := authorizer.findIdentity("key"); (err == nil) != isValid {
+			t.Errorf("with the confirmed time %s, findIdentity returned %v, expected validity %t", confirmed, err, isValid)
+		}
+	}
+}
