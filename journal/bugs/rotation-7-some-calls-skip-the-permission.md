@@ -10,6 +10,9 @@ gateway learns with the secret whether the key may configure.
 **Siblings.** The Go client's `Update` returned the ETag and the size to a key that may only write, and so did the text of a failed condition. From feature
 version 5 the shard stores a result without them, because a repeated commit gets that result without a check of its key.
 
+**Regression (verdicts-3).** A model that tested the fix found that PutObjectAcl raised the update count, so a concurrent copy onto itself got 503. From feature version 5 an
+update without a change writes no row (`TestUpdateWithoutAChangeFailsNoCondition`).
+
 **Test.** `TestGateway/*/CallsWithoutEffectNeedPermissions`, `TestKeyThatCannotReadLearnsNothingFromItsWrites`.
 
 **Cost.** PutObjectAcl is a replicated write, and a listing with a limit of 0 asks the shards.

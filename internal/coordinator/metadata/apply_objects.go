@@ -171,6 +171,10 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 	if err != nil {
 		return nil, err
 	}
+	hasChange := update.GetReplaceMetadata() || update.GetReplaceTags() || update.GetChecksum() != nil
+	if !hasChange && apply.featureVersion >= feature.Version5 {
+		return summarizeObject(row), nil // A higher update count would fail the condition of a concurrent copy.
+	}
 	attributes := &metadatapb.Attributes{}
 	proto.Merge(attributes, row.GetObject().GetAttributes())
 	if update.GetReplaceMetadata() {

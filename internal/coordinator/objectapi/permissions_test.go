@@ -65,3 +65,16 @@ func TestKeyThatCannotReadLearnsNothingFromItsWrites(t *testing.T) {
 		}
 	}
 }
+
+// PutObjectAcl checks its permission with such an update.
+func TestUpdateWithoutAChangeFailsNoCondition(t *testing.T) {
+	f := newFixture(t, 140)
+	f.commitObject(newCommit(f.storePieces(f.beginSegment(), 0, 80)))
+	for _, replacesTags := range []bool{false, true} {
+		_, err := f.UpdateObject(t.Context(), &metadatapb.UpdateObjectRequest{
+			BucketId: 1, Key: "key", Ticket: f.beginMutation(), ReplaceTags: replacesTags,
+			Conditions: &metadatapb.Conditions{IfUpdateCount: new(uint64(0))},
+		})
+		f.expectError(err, nil)
+	}
+}
