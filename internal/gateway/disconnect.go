@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/client"
+	"github.com/nimbara/nimbara/internal/base/fairshare"
 	"github.com/nimbara/nimbara/internal/base/poll"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 )
 
 // disconnectCheckInterval bounds only the wasted work. Each commit checks the socket itself.
@@ -44,9 +46,9 @@ func (request *request) cancelOnDisconnect() {
 	})
 }
 
-// cancelAbandonedDownload makes the request's context end if its client closes the connection while the request has
-// waited for over admissionTimeout. A download waits for memory for up to 20 s, so the backlog of an overload would
-// otherwise outlast it. stop must precede the response, which a client may read after it has sent a FIN.
+// cancelAbandonedDownload refuses a download that has lasted for admissionTimeout, waits for its account's share of
+// the memory, and whose client has sent a FIN. That wait takes up to 20 s, so the backlog of an overload would otherwise
+// outlast it. Such a client may still read, so no other delay ends the request. stop must precede the response.
 func (request *request) cancelAbandonedDownload() (stop func()) {
 	socket := getClientConnection(request.http).socket
 	ctx, cancel := context.WithCancelCause(request.ctx)
@@ -62,8 +64,8 @@ func (request *request) cancelAbandonedDownload() (stop func()) {
 		defer mutex.Unlock()
 		switch {
 		case timer == nil:
-		case isPeerClosed(socket):
-			cancel(errClientDisconnected)
+		case request.trace.IsInStage(requesttrace.Queue) && isPeerClosed(socket):
+			cancel(fairshare.ErrTimeout)
 		default:
 			timer.Reset(admissionTimeout)
 		}

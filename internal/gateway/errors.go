@@ -32,7 +32,7 @@ var (
 	errAccessLocked = newAPIError(http.StatusServiceUnavailable, "ServiceUnavailable",
 		controlerror.ErrAccessLocked.Error())
 	errClientDisconnected = newAPIError(http.StatusBadRequest, "ClientDisconnected",
-		"The client closed its side of the connection before the request took effect.")
+		"The client closed its side of the connection before the write was committed.")
 )
 
 // errorMappings is searched in order, so specific errors precede general ones.
@@ -114,6 +114,9 @@ func newNotImplementedError(format string, arguments ...any) s3err.APIError {
 func (request *request) convertError(err error) error {
 	if err == nil {
 		return nil
+	}
+	if cause := context.Cause(request.ctx); errors.Is(cause, fairshare.ErrTimeout) {
+		err = cause // See cancelAbandonedDownload.
 	}
 	converted := findS3Error(err)
 	if errors.Is(err, client.ErrPreconditionFailed) && converted.StatusCode() == http.StatusPreconditionFailed {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/nimbara/nimbara/client"
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/base/requesttrace"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/rpc/overload"
 )
@@ -124,11 +126,20 @@ func TestWaitingDownloadEndsOnceItsClientHasLeft(t *testing.T) {
 		getClientConnection(download.http).socket = socket.(*net.TCPConn)
 		return download, download.cancelAbandonedDownload()
 	}
+	testcheck.RequireNoError(t, peer.Close())
 	responding, stopResponding := startDownload()
 	stopResponding()
+	defer responding.trace.BeginSpan(requesttrace.Queue).End()
+	reading, stopReading := startDownload()
+	defer stopReading()
+	defer reading.trace.BeginSpan(requesttrace.ReadPieces).End()
+	time.Sleep(100 * time.Millisecond) // The timers of those two then precede the next.
 	waiting, stopWaiting := startDownload()
 	defer stopWaiting()
-	testcheck.RequireNoError(t, peer.Close())
+	defer waiting.trace.BeginSpan(requesttrace.Queue).End()
 	testcheck.WaitUntil(t, "the end of the waiting download", func() bool { return waiting.ctx.Err() != nil })
-	testcheck.RequireNoError(t, responding.ctx.Err())
+	testcheck.RequireNoError(t, errors.Join(responding.ctx.Err(), reading.ctx.Err()))
+	if code := findS3Error(waiting.convertError(waiting.ctx.Err())).BaseError().Code; code != errSlowDown.Code {
+		t.Errorf("the waiting download gets %s, expected %s", code, errSlowDown.Code)
+	}
 }

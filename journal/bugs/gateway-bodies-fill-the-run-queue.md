@@ -8,7 +8,7 @@ and CORS documents, almost none completed, another account's requests took over 
 | The gate counts requests, and Go runs each for 10 ms. Hundreds that hashed or decoded were runnable | They wait for their account's share of the processors: a document while it is decoded, and an upload after each 256 KiB |
 | Their permits expired after 1 s, so the gate admitted more | The permits stay while the account waits for processors |
 | A document was read and hashed before its certain refusal | The gate is asked after the first 16 KiB |
-| Downloads waited for memory after their clients had left, so nothing completed for 12 s after the overload | One that has waited for 2 s ends with its connection |
+| Downloads waited for memory after their clients had left, so nothing completed for 12 s after the overload | After 2 s, one that waits for memory is refused once its client has sent a FIN |
 
 A released share starts its successor ahead of the global run queue, in which the goroutines wait that the network has woken. In the first version they starved, and the gateway took
 its connections to the coordinators for stalled. The successor now yields once.
@@ -24,7 +24,7 @@ The first column had a `memory_limit` of 512 MiB, and the second 1 GiB. The rest
 
 **Rejected by analysis.** Weights by size would refuse the slow uploads of an idle gateway. A limit that follows the scheduler's latency would also throttle the accounts with cheap requests.
 
-**Cost.** One account decodes large documents on at most three quarters of the processors. A client that sends its FIN before a download has begun loses one that waits for 2 s.
+**Cost.** One account decodes large documents on at most three quarters of the processors. A client that sends its FIN before a download has begun gets `SlowDown` if that still waits for memory after 2 s.
 
 Below its capacity, a gateway's CPU time for a request was the same before and after these changes and [the delayed refusals](gateway-refusals-take-the-processors.md), in three alternating runs:
 

@@ -130,6 +130,13 @@ func RecordPeer(ctx context.Context, stage Stage, duration time.Duration, peer .
 	}
 }
 
+// IsInStage reports whether a span of stage is open.
+func (trace *Trace) IsInStage(stage Stage) bool {
+	trace.mutex.Lock()
+	defer trace.mutex.Unlock()
+	return trace.stages[stage].openCount > 0
+}
+
 // GetLongestSpan returns the duration of the longest span of stages that has ended.
 func (trace *Trace) GetLongestSpan(stages ...Stage) (longest time.Duration) {
 	trace.mutex.Lock()
