@@ -43,7 +43,8 @@ succeeded in 40 s. The voters were complete again 1.3 s after the zone's return.
 
 While D is demoted, C, D and E are no quorum. So if A and B fail after the zone has returned but before D has caught up, the group waits for one of them. If both have
 lost their disks, it needs an override, which loses nothing because C has every entry. `TestGuaranteesHoldWhileAVoterIsDemoted` therefore damages one disk fewer while a voter is
-demoted, except in the seeds that check only safety. The other tests keep the full fault model. They reach that case in about one seed of 200, so a long run can show this cost.
+demoted, except in the seeds that check only safety. The other tests keep the full fault model, so a long run can show this cost: 1 of 4,600 runs did,
+seed 1042 of `TestGuaranteesHoldAcrossOverrides`. `TestGroupOfFiveSurvivesTwoLostDisksAtTheEndOfAnOutage` is its expected failure.
 With three replicas the same cost would follow from one disk, so they do not demote.
 
 A restart in the first 12 s of an outage, two restarts at once, and a cold start with a dead member still wait.
