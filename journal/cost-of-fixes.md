@@ -38,3 +38,18 @@ shared machine, repaired 169.3 and 169.5 segments a second. The limit sets that 
 ```sh
 nimbara-lab storm --nodes 140 --segments 3000 --calm 3s --uploads 20 --downloads 60 --bandwidth-limit 10MB
 ```
+
+## The fixes from 6a26a09d to f970015f
+
+They changed the gates of gateways and coordinators, the handshakes, the store's deletions and the workers' spool. Three alternating runs on an otherwise idle machine of 32 cores
+show no cost beyond the noise. Each figure is the median rate a second, with the range. The first run of 6a26a09d waited for its host.
+
+| Workload | 6a26a09d | f970015f |
+|---|---|---|
+| `load --nodes 100 --duration 4s`, S3 uploads of 29 KiB | 3,320 (2,459 to 3,543) | 3,464 (3,316 to 3,651) |
+| S3 downloads of 29 KiB | 5,483 (4,711 to 5,921) | 5,931 (5,258 to 6,088) |
+| S3 uploads of 16 MiB | 57 (28 to 60) | 59 (52 to 62) |
+| Uploads of 29 KiB by the Go client | 2,625 (2,069 to 2,632) | 2,486 (2,286 to 2,739) |
+| `storm --nodes 400 --segments 25000`, repairs | 7,612 (7,493 to 10,374) | 8,823 (6,680 to 9,407) |
+
+Deletions, listings and the CLI were not timed in this comparison.
