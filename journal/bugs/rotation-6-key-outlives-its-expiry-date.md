@@ -15,7 +15,7 @@ Now those keys return with the correction, so revocations and evictions still go
 
 **Regression.** A model that read the fix found that it used the median of the clocks. A coordinator that restarts with a clock ahead while another is down can win its
 own tie, and would refuse valid keys. One attempt to show that on real processes timed out. Requests now go by the time that most clocks have reached (`TestOneClockThatIsAheadEndsNoKey`). If that coordinator leads the control group, it still
-records its own offset, so an expiring key cannot manage keys and a token admits no node until the tie ends.
+records its own offset, so an expiring key cannot manage keys and a token admits no node until the tie ends. `TestLeaderWhoseClockIsAheadEndsNoJoinToken` is expected to fail.
 
 **Unchanged.** The grace of the order key stays in replicated time, like the orders that it covers.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/replication/replicationtest"
 	"github.com/nimbara/nimbara/proto/controlpb"
 )
@@ -89,4 +90,18 @@ func TestOneClockThatIsAheadEndsNoKey(t *testing.T) {
 			t.Errorf("with the confirmed time %s, findIdentity returned %v, expected validity %t", confirmed, err, isValid)
 		}
 	}
+}
+
+func TestLeaderWhoseClockIsAheadEndsNoJoinToken(t *testing.T) {
+	state := control.NewState()
+	createdAt := replicationtest.StartTime.ToUTC()
+	group := &disagreeingGroup{Group: replicationtest.NewGroup(ids.ControlGroup, state), estimate: createdAt.Add(2 * time.Hour), confirmed: createdAt}
+	server := &Server{replica: &replica{state: state, group: group}}
+	testcheck.RequireNoError(t, server.recordWallTime(t.Context(), 0))
+	group.AdvanceTime(time.Second)
+	now := group.GetTime()
+	token := &controlpb.JoinToken{ExpiresAt: int64(now.Add(time.Hour)), ExpiryDate: createdAt.Add(time.Hour).UnixNano()}
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "rotation-6", ExpectedError: rpcerror.ErrPermissionDenied}, func() error {
+		return state.CheckJoinToken(token, false, now, state.ToWallTime(int64(now))) // These are the arguments in apply.
+	})
 }
