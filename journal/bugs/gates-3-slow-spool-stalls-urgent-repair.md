@@ -8,4 +8,6 @@ so the spool did not count as hung either.
 
 **Fix.** A call that has a reader waits 10 s for each piece, from its own start. If that passes, the spooled pieces of its segments are dropped and rebuilt.
 
-**Test.** The case "slow reads" of `TestUrgentRepairContinuesWhileTheSpoolHangs` fails without the fix.
+Writes of 4.5 s for each piece likewise kept jobs waiting for memory, without an alert. A write that falls 5 s behind 2 MiB/s now counts as hung.
+
+**Test.** The cases "slow reads" and "slow writes" of `TestUrgentRepairContinuesWhileTheSpoolHangs` fail without the fix.

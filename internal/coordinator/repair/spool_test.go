@@ -140,7 +140,8 @@ type hungSpool struct {
 	t             *testing.T
 	maxEntryCount int
 	// readDuration, if not 0, lets each read succeed after that time.
-	readDuration time.Duration
+	readDuration  time.Duration
+	writeDuration time.Duration
 }
 
 func (spool *hungSpool) AddEntry(blocks [][]byte) (*spillfile.Entry, error) {
@@ -148,6 +149,7 @@ func (spool *hungSpool) AddEntry(blocks [][]byte) (*spillfile.Entry, error) {
 		return nil, spool.ReadEntry(nil, nil)
 	}
 	spool.maxEntryCount--
+	_ = poll.SleepFor(spool.t.Context(), spool.writeDuration) // The write may follow the end of the test.
 	return spool.Spool.AddEntry(blocks)
 }
 
@@ -163,7 +165,8 @@ func TestUrgentRepairContinuesWhileTheSpoolHangs(t *testing.T) {
 	const segmentCount, initialHealth, urgentThreshold = 6, 30, 41
 	for name, fault := range map[string]hungSpool{
 		"first write": {}, "later write": {maxEntryCount: 10}, "reads": {maxEntryCount: math.MaxInt},
-		"slow reads": {maxEntryCount: math.MaxInt, readDuration: 6 * time.Second},
+		"slow writes": {maxEntryCount: math.MaxInt, readDuration: time.Millisecond, writeDuration: 4500 * time.Millisecond},
+		"slow reads":  {maxEntryCount: math.MaxInt, readDuration: 6 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {

@@ -27,6 +27,10 @@ const (
 	spoolBatchDivisor = 16
 	// spoolTimeout is the time without a written piece, or the wait for a reader, from which the spool counts as failing.
 	spoolTimeout = 5 * time.Second
+	// A written piece counts as the progress of at most maxSpoolPieceDelay plus its size at minSpoolBytesPerSecond. A slower
+	// disk would keep jobs waiting for minutes.
+	maxSpoolPieceDelay     = 10 * time.Millisecond
+	minSpoolBytesPerSecond = 2 << 20
 	// hungReadAge is the time without a finished read from which the spooled pieces are rebuilt instead of awaited.
 	hungReadAge = 2 * spoolTimeout
 	// maxSpoolReaders bounds the memory that reads from a hung disk hold.
@@ -92,7 +96,8 @@ func (write *spoolWrite) writePieces(spool Spool, current *piece) error {
 		}
 		write.mutex.Lock()
 		write.entries = append(write.entries, entry)
-		write.progressAt = time.Now()
+		allowance := maxSpoolPieceDelay + time.Duration(current.task.pieceMemory)*time.Second/minSpoolBytesPerSecond
+		write.progressAt = write.progressAt.Add(min(allowance, time.Since(write.progressAt)))
 		current = nil
 		if len(write.entries) < len(write.pieces) {
 			current = write.pieces[len(write.entries)]
@@ -102,7 +107,7 @@ func (write *spoolWrite) writePieces(spool Spool, current *piece) error {
 	return nil
 }
 
-// withdrawIfHung removes and returns all pieces but the one being written, if that has taken spoolTimeout. The first of
+// withdrawIfHung removes and returns all pieces but the one being written, if the write is spoolTimeout late. The first of
 // them have entries.
 func (write *spoolWrite) withdrawIfHung(now time.Time) (pieces []*piece, entries []*spillfile.Entry, isHung bool) {
 	write.mutex.Lock()
