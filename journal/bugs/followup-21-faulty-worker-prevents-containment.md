@@ -7,3 +7,15 @@ A model that tested the product found it. The node stayed online with 32 pending
 **Fix.** A worker whose last attempt at a node was void is no alternative for that node, and the next retry goes to another worker.
 
 **Test.** `TestWorkerThatCannotDialDoesNotPreventContainment`.
+
+## No pending challenge at all
+
+One later run of the script left the node with no attempt for 100 s.
+
+**Cause.** Workers lease at the same period, so the one that leases just before the other gets nearly every due challenge. A void first attempt closes its challenge, and the next
+one went to that worker again. This is from reading: the test below gives the same symptom, and the failed run recorded no leases.
+
+**Fix.** After a void attempt, the node's next new challenge goes to another worker. That alone made the first test fail in 7 of 160 runs, so the retries now also avoid a
+worker until it has made an attempt again.
+
+**Test.** `TestWorkerThatCannotDialAndLeasesFirstDoesNotTakeEveryChallenge`.

@@ -224,3 +224,20 @@ func TestWorkerThatCannotDialDoesNotPreventContainment(t *testing.T) {
 		t.Fatalf("facts are %b with the pending challenges %+v, expected an overdue one", facts, h.getReputation().Pending)
 	}
 }
+
+func TestWorkerThatCannotDialAndLeasesFirstDoesNotTakeEveryChallenge(t *testing.T) {
+	h := newHarness(t, 50)
+	faulty := &testWorker{name: "faulty"}
+	working := &testWorker{name: "working"}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, faulty, working)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	faulty.cannotDial = isSubject
+	for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += 5 * time.Second {
+		h.groups.AdvanceTime(5 * time.Second)
+		h.runWorkerTurn(faulty)
+		h.runWorkerTurn(working)
+	}
+	if facts := h.getFacts(subject); !facts.HasAny(fleet.Contained) {
+		t.Fatalf("facts are %b with %d pending challenges, expected containment", facts, len(h.getReputation().Pending))
+	}
+}

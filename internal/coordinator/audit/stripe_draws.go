@@ -63,6 +63,9 @@ func (service *Service) planRound(
 		node.Reputation, node.IssuedCount = service.config.State.GetNode(member.Alias)
 		_, isLeased := current.repeatExpiries[member.Alias]
 		node.IsRepeating = isLeased || current.workers.defersRetries(worker, member)
+		if current.workers.defersDraws(worker, member) {
+			node.PieceCount = 0
+		}
 		nodes = append(nodes, node)
 	}
 	current.planner.SetFleetSize(fleetSize)

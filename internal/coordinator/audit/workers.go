@@ -24,6 +24,8 @@ type workerSet struct {
 	timeouts     map[reputation.ChallengeID]challengeTimeout
 	// voidAttempts has the workers that could not make their last attempt at a node with an unanswered challenge.
 	voidAttempts map[workerAttempt]bool
+	// lastVoidWorkers names the worker of each node whose last attempt was void.
+	lastVoidWorkers map[ids.NodeAlias]string
 }
 
 type workerAttempt struct {
@@ -54,6 +56,8 @@ func newWorkerSet(reporters *servicescore.Tracker) *workerSet {
 		lastTimeouts: map[ids.NodeAlias]string{},
 		timeouts:     map[reputation.ChallengeID]challengeTimeout{},
 		voidAttempts: map[workerAttempt]bool{},
+
+		lastVoidWorkers: map[ids.NodeAlias]string{},
 	}
 }
 
@@ -82,6 +86,11 @@ func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID, a
 
 // recordOutcome takes each attempt of worker at alias.
 func (workers *workerSet) recordOutcome(worker string, alias ids.NodeAlias, outcome reputation.Outcome) {
+	if outcome == reputation.OutcomeVoid {
+		workers.lastVoidWorkers[alias] = worker
+	} else {
+		delete(workers.lastVoidWorkers, alias)
+	}
 	if _, hasTimeout := workers.lastTimeouts[alias]; hasTimeout && outcome == reputation.OutcomeVoid {
 		workers.voidAttempts[workerAttempt{worker, alias}] = true
 		workers.lastTimeouts[alias] = worker
@@ -98,6 +107,14 @@ func (workers *workerSet) isExcluded(worker string, region fleet.RegionID) bool 
 // defersRetries reports whether the next retries of node are left to another worker.
 func (workers *workerSet) defersRetries(worker string, node *fleet.Node) bool {
 	lastWorker, found := workers.lastTimeouts[node.Alias]
+	hasFailed := found && (lastWorker == worker || workers.voidAttempts[workerAttempt{worker, node.Alias}])
+	return hasFailed && workers.hasAlternative(worker, node.Region, node.Alias)
+}
+
+// defersDraws reports whether the next new challenge of node is left to another worker. A worker that always leases just
+// before the others would otherwise get nearly all challenges, also if it can attempt none.
+func (workers *workerSet) defersDraws(worker string, node *fleet.Node) bool {
+	lastWorker, found := workers.lastVoidWorkers[node.Alias]
 	return found && lastWorker == worker && workers.hasAlternative(worker, node.Region, node.Alias)
 }
 
