@@ -22,8 +22,8 @@ const (
 	// maxOutageRestarts bounds how often a segment or a batch of deletions returns its reservation during an
 	// outage and begins again. After that it keeps the reservation, so a flapping shard cannot starve it.
 	maxOutageRestarts = 3
-	// maxTicketRepetitions follow a request that timed out after its shard had returned.
-	maxTicketRepetitions = 2
+	// maxUnansweredTimeouts is the number of timeouts after its shard's last answer for which a ticket request is repeated.
+	maxUnansweredTimeouts = 2
 	// maxTicketDelay is negligible against the lifetime of a ticket.
 	maxTicketDelay = time.Second
 )
@@ -174,11 +174,9 @@ func (shared *sharedState) repeatWithMemory(
 	if err := memory.reserveMemory(ctx); err != nil {
 		return nil, err
 	}
-	for range maxTicketRepetitions {
-		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && shared.hasLateTicketWithin(shard, maxTicketRepetitions*timeout) {
-			begin, err = callBegin(ctx)
-			shared.recordLateTicket(shard, err)
-		}
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && shared.hasLateTicketWithin(shard, maxUnansweredTimeouts*timeout) {
+		begin, err = callBegin(ctx)
+		shared.recordLateTicket(shard, err)
 	}
 	return begin, err
 }

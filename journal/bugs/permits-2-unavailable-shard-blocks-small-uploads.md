@@ -26,6 +26,7 @@ The permits for listings and bulk deletions, of which a stalled deletion held al
 last at most 1 s (`TestStalledDeletionsLeavePermitsToTheSameAccount`).
 
 **Third fix.** After an outage, the waiting uploads requested their tickets at once, and on a slow link hundreds timed out. A request that times out after others of the
-outage have been answered now reserves its uplink again, and is repeated up to twice (`TestUploadsResumeOverASlowLinkAfterAnOutage`, against a fake coordinator). A repetition
+outage have been answered now reserves its uplink again, and is repeated while its shard answers such requests (`TestUploadsResumeOverASlowLinkAfterAnOutage`, against a fake coordinator).
+With at most two repetitions, both could queue behind abandoned requests, and that test failed 6 of 60 runs under the race detector. A repetition
 that may release the uplink again failed, because the queue looks like a stalled leader. So did canceling the request and waiting with a small call: that
 doubles the calls to a paused coordinator. If the shard fails again meanwhile, an upload needs up to two more timeouts to fail.
