@@ -8,3 +8,5 @@
 A longer timeout was rejected: a lease expires after 3 s without a renewal, which needs its response.
 
 **Test.** `TestWorkerOnASlowLinkLeasesBatchesThatArriveInTime` fails without the fix.
+
+**Remainder.** In one of three later runs, on an overloaded machine, 22 requests timed out and 84% of the lowest segments waited behind 2,149 other repairs. The cause was not traced.
