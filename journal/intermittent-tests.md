@@ -44,6 +44,12 @@ overload, and the gateway is released code, so the test was wrong: its result de
 
 The rates are the same, and any failed request still fails the test. A limit takes effect only once the requests have slowed to 100 and 430 ms. Each step now also requires 20 finished listings.
 
+## A limit that came from one observation
+
+`TestSegmentThatBecomesUrgentExemptsNoOtherOfItsBatchFromTheBackgroundRate` failed in CI with 5,044 reads in a second, against a limit of 5,000, and here in 1 of 48 runs. Virtual time does not fix the order of
+goroutines, so the worker's share of the rate varies from 0.020 to 0.037 cores, and the latter admits 5,250 reads. The worker kept to its rate, and the test was wrong. Its limit now follows from the
+rate that the scheduler has granted: about 4,000 to 6,600 reads. It passed 360 times. With the batch exempt, 23,000 to 43,000 pieces are read.
+
 ## The wall time of the suite
 
 A model ran the real-process tests one by one, on 4 cores of a machine with a load average of 50 to 900.

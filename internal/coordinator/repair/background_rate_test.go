@@ -1,12 +1,15 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/nodeload"
+	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -25,7 +28,7 @@ func (cluster *virtualCluster) startSlowRepair() {
 			})
 			// These peers take most of the initial rate.
 			for workerID := range uint64(50) {
-				_, _ = cluster.ReportRepairLoad(cluster.t.Context(), &repairpb.RepairLoadReport{
+				_, _ = cluster.RepairLoadServiceServer.ReportRepairLoad(cluster.t.Context(), &repairpb.RepairLoadReport{
 					WorkerId: workerID, IsActive: true, BackgroundLoad: 0.02, Rate: 0.02,
 				})
 			}
@@ -72,17 +75,27 @@ func TestCallsThatWaitForTheBackgroundRateStartWhenTheirSegmentsBecomeUrgent(t *
 }
 
 func TestSegmentThatBecomesUrgentExemptsNoOtherOfItsBatchFromTheBackgroundRate(t *testing.T) {
-	const urgentAlias, health = 70, 50
+	// A batch that is exempt reads over exemptReadCount pieces in a second.
+	const urgentAlias, health, exemptReadCount = 70, 50, 20_000
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 		// Only this segment has the holders that fail.
 		cluster.commitSegmentFromAlias(cluster.encodeSegment(7000), urgentAlias, health-1)
 		cluster.startSlowRepair()
 		getCount, _, _ := cluster.countTransfers()
+		currentRateIndex := len(cluster.listWorkerRates()) - 1
 		cluster.setRangeFacts(urgentAlias, urgentAlias+10, offlineBeyondGrace)
 		time.Sleep(time.Second)
 		cluster.checkLowestHealth(urgentThreshold)
-		if laterGetCount, _, _ := cluster.countTransfers(); laterGetCount-getCount > 5000 {
-			t.Errorf("%d pieces were read in a second, expected at most the 5,000 of the lowest rate", laterGetCount-getCount)
+		// The worker may catch up on 50 ms of its rate, and exceed its credit by one call.
+		rate := nodeload.Cores(slices.Max(cluster.listWorkerRates()[currentRateIndex:]))
+		pieceCost := nodeload.GetCallCost(nodeload.Read, 1, 0) - nodeload.GetCallCost(nodeload.Read, 0, 0)
+		maxReadCount := int64(rate.GetCost(time.Second+50*time.Millisecond)/pieceCost) + piecerpc.MaxItems + ids.TotalPieces
+		if maxReadCount > exemptReadCount/2 {
+			t.Fatalf("a rate of %g cores admits %d reads, which does not distinguish an exempt batch", rate, maxReadCount)
+		}
+		if laterGetCount, _, _ := cluster.countTransfers(); laterGetCount-getCount > maxReadCount {
+			t.Errorf("%d pieces were read in a second, expected at most the %d of a rate of %g cores",
+				laterGetCount-getCount, maxReadCount, rate)
 		}
 	})
 }

@@ -91,6 +91,8 @@ type testCluster struct {
 	mutex       sync.Mutex
 	view        fleet.View
 	viewChanged chan struct{}
+	// workerRates has every background rate that the scheduler has given to a worker.
+	workerRates []float64
 }
 
 // testNode stores any piece with a valid order, so that the tests see what the worker sends.
@@ -194,6 +196,24 @@ func (cluster *testCluster) CommitResults(
 		}
 	}
 	return cluster.Service.CommitResults(ctx, request)
+}
+
+func (cluster *testCluster) ReportRepairLoad(
+	ctx context.Context, report *repairpb.RepairLoadReport,
+) (*repairpb.RepairLoadResponse, error) {
+	response, err := cluster.RepairLoadServiceServer.ReportRepairLoad(ctx, report)
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if err == nil {
+		cluster.workerRates = append(cluster.workerRates, response.Rate)
+	}
+	return response, err
+}
+
+func (cluster *testCluster) listWorkerRates() []float64 {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	return slices.Clone(cluster.workerRates)
 }
 
 func (cluster *testCluster) haveAllShardsReported() bool {
