@@ -123,7 +123,7 @@ func newInitCommand(directory *string) *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(
-		&assignments, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5)",
+		&assignments, "coordinator", nil, "NAME=HOST:PORT of a founding coordinator (repeat; production runs 5 or more)",
 	)
 	command.Flags().StringToStringVar(&zones, "zone", nil, "NAME=ZONE, the data centre of a coordinator (repeat for each)")
 	command.Flags().StringVar(&metricsListen, "metrics-listen", "", metricsListenHelp)
