@@ -42,3 +42,8 @@ Three coordinators of 2 cores served 60,000 accounts. With so many, the gate ref
 | 27,000 | 48 | 1,860 | 8,370, but the generators fell behind |
 
 The machines differ, so compare each column with its first row. A commit took 0.1 to 0.3 s instead of 3 to 5.
+
+## Do the fixes hold among 20,020 nodes?
+
+The question of the next run: do power losses, the loss of a zone and of regions, a rotation, an overload during the repair, and a restore with a complete reconciliation
+lose no key, and meet their limits? One machine cannot answer it, for the reason above.
