@@ -46,8 +46,9 @@ type leadership struct {
 	// readFloor is the highest that a voter has reported.
 	readFloor uint64
 
-	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first.
-	commitSamples [2]uint64
+	// commitSamples has the commit index at the last two multiples of idleTickPeriod, oldest first, and logEndSamples
+	// the index of the last entry.
+	commitSamples, logEndSamples [2]uint64
 	// indexBeforeMembership is the end of the log when the leader first planned with membershipVersion.
 	membershipVersion, indexBeforeMembership uint64
 
@@ -140,6 +141,7 @@ func (g *group) tickLeader() {
 	g.leadership.readQuorum = g.chooseReadQuorum()
 	if now := g.node.tickCount; now%idleTickPeriod == 0 {
 		g.leadership.commitSamples = [2]uint64{g.leadership.commitSamples[1], g.commitIndex}
+		g.leadership.logEndSamples = [2]uint64{g.leadership.logEndSamples[1], g.log.getLast().index}
 		if version := g.node.getCommonFeatureVersion(); version > g.applied.FeatureVersion {
 			g.propose(encodeFeatureVersionEntry(version), ignoreCompletion)
 		} else if now-g.leadership.lastProposalTick >= idleTicks {

@@ -75,9 +75,8 @@ func (g *group) isWorking(replica *pb.Replica, laggingMembers []string) bool {
 	return g.isActive(replica) && !isSuspected && !slices.Contains(laggingMembers, replica.Member)
 }
 
-// listLaggingMembers returns the members that lack an entry which the leader had committed one to two seconds
-// ago. An idle group also commits an entry each second. Until the followers of a new leader can have answered,
-// the report of the previous one stands if it is recent.
+// listLaggingMembers returns the members that lack the entry at getRequiredIndex. Until the followers of a new leader
+// can have answered, the report of the previous one stands if it is recent.
 func (g *group) listLaggingMembers() []string {
 	isNewLeader := g.leadership == nil || g.node.tickCount-g.leadership.startTick < firstResponseTicks
 	if g.role != raft.StateLeader || isNewLeader && g.hasRecentAnnouncement() {
@@ -93,11 +92,22 @@ func (g *group) hasRecentAnnouncement() bool {
 // findLaggingMembers is listLaggingMembers from the leader's own progress. Before its first commit, every member lags.
 func (g *group) findLaggingMembers(progress map[uint64]tracker.Progress) (members []string) {
 	for _, replica := range g.applied.Configuration.Replicas {
-		if g.leadership == nil || progress[replica.Id].Match < g.leadership.commitSamples[0] {
+		if g.leadership == nil || progress[replica.Id].Match < g.getRequiredIndex() {
 			members = append(members, replica.Member)
 		}
 	}
 	return members
+}
+
+// getRequiredIndex returns the leader's commit index of one to two seconds ago. An idle group also appends an entry each
+// second. If the next entry has awaited a quorum since then, that one is required, because members with hung disks still
+// answer heartbeats. Each commit ends that condition, so a quorum of slow disks still changes its configuration.
+func (g *group) getRequiredIndex() uint64 {
+	sampledIndex := g.leadership.commitSamples[0]
+	if g.commitIndex == sampledIndex && g.leadership.logEndSamples[0] > sampledIndex {
+		return sampledIndex + 1
+	}
+	return sampledIndex
 }
 
 func (g *group) isAsIntended(configuration *pb.Configuration) bool {

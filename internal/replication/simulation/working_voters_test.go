@@ -148,3 +148,48 @@ func TestLeadershipTransfersMakeNoGroupDependOnAZone(t *testing.T) {
 		}
 	})
 }
+
+// Hung followers answer heartbeats, so the leader stays, and its commit index stops.
+func TestLeaderReportsAMajorityOfHungDisks(t *testing.T) {
+	// faultDetectionTime is how long safe-to-stop watches the groups.
+	const faultDetectionTime = 4 * time.Second
+	for name, isLeaderHung := range map[string]bool{"two followers": false, "the leader and a follower": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 3, 1, func(s *simulation) {
+				leader := s.getControlLeader()
+				working := leader
+				if isLeaderHung {
+					working = s.chooseMemberExcept(leader)
+				}
+				var hungNames []string
+				for _, member := range s.members {
+					if member != working {
+						s.injectDiskStall(member, time.Hour)
+						hungNames = append(hungNames, member.name)
+					}
+				}
+				for range 5 {
+					s.advance(faultDetectionTime)
+					lagging := leader.process.node.GetGroupStatus(ids.ControlGroup).LaggingMembers
+					if slices.Sort(lagging); !slices.Equal(lagging, hungNames) {
+						failf("the lagging members are %v, expected %v", lagging, hungNames)
+					}
+					if voters := working.process.node.ListCurrentVoters(ids.ControlGroup); !slices.Equal(voters, []string{working.name}) {
+						failf("the current voters are %v, expected only %s", voters, working.name)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestReplicasChangeWhileMostDisksAreSlow(t *testing.T) {
+	runScenario(t, 5, 5, 1, func(s *simulation) {
+		for _, member := range s.members {
+			member.degradation.syncDelay = slowSyncDelay
+		}
+		s.advance(10 * time.Second)
+		s.changeMembership(consensus.SetReplicaCount(3))
+		s.waitUntil("the group has 3 voters", 60*slowSyncDelay, func() bool { return len(s.listVoters(ids.ControlGroup)) == 3 })
+	})
+}
