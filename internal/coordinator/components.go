@@ -138,6 +138,7 @@ func registerComponents(registrar grpc.ServiceRegistrar, with dependencies) []fu
 		Logger:          logger,
 
 		MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries,
+		GetRemainingDelay:          state.GetRemainingExitDelay,
 	})
 	collector := gc.NewService(gc.Config{
 		Groups: host, Control: state, State: with.machines.garbage, SynchronizeControl: controlServer.Synchronize,

@@ -8,6 +8,8 @@
 
 **Cost.** An exiting node that fails at the time of a recovery keeps its held pay without a sample.
 
-**What remains.** A node whose whole exit followed the restore point looks like one that has failed. `TestNodeWhoseWholeExitIsLostExits` is an expected failure.
+**Sibling.** A node whose whole exit followed the restore point looks like one that has failed. An exit now [outlasts the earlier backups](followup-11-drain-loses-deleted-objects.md), so each unexpired one has its request.
+
+**What remains.** After an expired backup, a lowered retention, or an override without a backup, the metadata is the same for both nodes, and neither sends a message. `TestNodeWhoseWholeExitIsLostExits` is an expected failure.
 
 **Test.** `TestExitingNodeThatNeverReturnsAfterARecoveryExits`.

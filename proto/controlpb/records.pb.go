@@ -255,8 +255,10 @@ type NodeRecord struct {
 	// and the time since which heartbeat replies carry the next key.
 	PendingKeyCount  uint32 `protobuf:"varint,70,opt,name=pending_key_count,json=pendingKeyCount,proto3" json:"pending_key_count,omitempty"`
 	NextKeyCreatedAt int64  `protobuf:"varint,71,opt,name=next_key_created_at,json=nextKeyCreatedAt,proto3" json:"next_key_created_at,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature version 5: the time from which only a backup has delayed the node's exit, or 0.
+	VacatedAt     int64 `protobuf:"varint,72,opt,name=vacated_at,json=vacatedAt,proto3" json:"vacated_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -474,6 +476,13 @@ func (x *NodeRecord) GetPendingKeyCount() uint32 {
 func (x *NodeRecord) GetNextKeyCreatedAt() int64 {
 	if x != nil {
 		return x.NextKeyCreatedAt
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetVacatedAt() int64 {
+	if x != nil {
+		return x.VacatedAt
 	}
 	return 0
 }
@@ -1726,7 +1735,7 @@ var File_controlpb_records_proto protoreflect.FileDescriptor
 
 const file_controlpb_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\x1a\x17metadatapb/bucket.proto\"\x95\a\n" +
+	"\x17controlpb/records.proto\x12\x12nimbara.control.v1\x1a\x17metadatapb/bucket.proto\"\xb4\a\n" +
 	"\n" +
 	"NodeRecord\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12\x0e\n" +
@@ -1763,7 +1772,9 @@ const file_controlpb_records_proto_rawDesc = "" +
 	"\aprofile\x182 \x01(\v2\x1f.nimbara.control.v1.NodeProfileR\aprofile\x12!\n" +
 	"\ftoken_digest\x18< \x01(\tR\vtokenDigest\x12*\n" +
 	"\x11pending_key_count\x18F \x01(\rR\x0fpendingKeyCount\x12-\n" +
-	"\x13next_key_created_at\x18G \x01(\x03R\x10nextKeyCreatedAt\"\xbb\x01\n" +
+	"\x13next_key_created_at\x18G \x01(\x03R\x10nextKeyCreatedAt\x12\x1d\n" +
+	"\n" +
+	"vacated_at\x18H \x01(\x03R\tvacatedAt\"\xbb\x01\n" +
 	"\vNodeProfile\x12%\n" +
 	"\x0epayout_address\x18\x01 \x01(\tR\rpayoutAddress\x12\x18\n" +
 	"\acontact\x18\x02 \x01(\tR\acontact\x12\x18\n" +

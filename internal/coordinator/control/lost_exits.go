@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
@@ -22,4 +23,26 @@ func (state *State) MayHaveExitedInLostEntries(alias ids.NodeAlias, values setti
 	return state.IsUnlisted(alias) && fleet.Facts(node.GetFacts()).HasAny(fleet.Exiting) && node.GetExitRequestedAt() < recoveredAt &&
 		detectionTime > 0 && detectionTime <= maxRecoveryDetectionTime &&
 		HasBeenOfflineFor(node, settings.NodeOfflineDisqualifyAfter.Get(values)/2, now)
+}
+
+// getExitDelay returns the time after now for which a restore can need the pieces of alias, if no slot has named it since its
+// VacatedAt, or since now if that is 0. An exit does not move the pieces of deleted segments, so it ends only once each earlier
+// backup is older than gc.trash_retention. An unexpired backup therefore also has the request of every later exit.
+//
+// An unlisted node has no delay, because it exits only if MayHaveExitedInLostEntries holds.
+func (state *State) getExitDelay(alias ids.NodeAlias, values settings.Values, now clustertime.Time) time.Duration {
+	backupTime := state.GetLastBackupTime()
+	if backupTime == 0 || state.IsUnlisted(alias) {
+		return 0
+	}
+	vacatedAt := cmp.Or(clustertime.Time(state.GetNode(alias).GetVacatedAt()), now)
+	return max(settings.GCTrashRetention.Get(values)-now.Sub(min(backupTime, vacatedAt)), 0)
+}
+
+// GetRemainingExitDelay is getExitDelay once the VacatedAt of alias is recorded, and 0 before.
+func (state *State) GetRemainingExitDelay(alias ids.NodeAlias, values settings.Values, now clustertime.Time) time.Duration {
+	if state.GetNode(alias).GetVacatedAt() == 0 {
+		return 0
+	}
+	return state.getExitDelay(alias, values, now)
 }

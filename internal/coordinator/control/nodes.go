@@ -214,6 +214,7 @@ func (change *Change) markExited(command *controlpb.MarkExited) error {
 // MarkExited completes the exit of alias, given that no shard has a slot that names
 // it in snapshots at minScanEpoch or later. It fails with
 // controlerror.ErrExitBlocked if a condition does not hold at this entry.
+// While State.getExitDelay is positive, it only records the node's VacatedAt.
 func (change *Change) MarkExited(alias ids.NodeAlias, minScanEpoch fleet.Epoch) error {
 	node, err := change.requireNode(uint32(alias))
 	if err != nil {
@@ -234,6 +235,13 @@ func (change *Change) MarkExited(alias ids.NodeAlias, minScanEpoch fleet.Epoch) 
 		reason = "may hold pieces that no slot names"
 	case uint64(minScanEpoch) < node.ExitEpoch:
 		reason = fmt.Sprintf("was scanned at fleet epoch %d, expected at least %d", minScanEpoch, node.ExitEpoch)
+	case change.FeatureVersion >= feature.Version5 && change.state.getExitDelay(alias, change.settings, change.Time) > 0:
+		if node.VacatedAt == 0 {
+			node = proto.CloneOf(node)
+			node.VacatedAt = int64(change.Time)
+			change.putNode(node)
+		}
+		return nil
 	default:
 		change.UpdateFacts(alias, fleet.Exited, 0)
 		return nil

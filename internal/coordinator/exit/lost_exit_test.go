@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,8 +21,10 @@ import (
 	"github.com/nimbara/nimbara/proto/restorepb"
 )
 
-// runRecovery executes steps a minute apart, and returns the facts of the node after a further absence. No slot names it.
-func runRecovery(t *testing.T, absence time.Duration, steps ...string) fleet.Facts {
+const day = 24 * time.Hour
+
+// runRecovery executes steps a minute apart, and returns the facts and the progress of the node after a further absence. No slot names it.
+func runRecovery(t *testing.T, absence time.Duration, steps ...string) (fleet.Facts, Progress) {
 	state := control.NewState()
 	groups := replicationtest.NewGroups(0, func(ids.GroupID) replication.StateMachine { return state })
 	group, digest := groups.GetGroup(ids.ControlGroup), control.DigestJoinSecret([]byte("secret"))
@@ -34,23 +38,9 @@ func runRecovery(t *testing.T, absence time.Duration, steps ...string) fleet.Fac
 		"exit":    {Operation: &controlpb.Command_RequestExit{RequestExit: &controlpb.RequestExit{Alias: exitingAlias}}},
 		"offline": {Operation: &controlpb.Command_UpdateLiveness{UpdateLiveness: &controlpb.UpdateLiveness{Offline: []uint32{exitingAlias}}}},
 	}
-	for _, step := range append([]string{"token", "join"}, steps...) {
-		var err error
-		switch groups.AdvanceTime(time.Minute); step {
-		case "recovery":
-			start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 1}}
-			_, err = control.Propose(t.Context(), group, control.TagIncarnation, &restorepb.Command{Operation: start})
-		case "day":
-			groups.AdvanceTime(24 * time.Hour)
-		default:
-			_, err = control.ProposeCore(t.Context(), group, commands[step])
-		}
-		testcheck.RequireNoError(t, err)
-	}
-	groups.AdvanceTime(absence)
 	monitor := NewMonitor(Config{
 		Groups: groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
-		IsUnlisted: state.IsUnlisted, MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries,
+		IsUnlisted: state.IsUnlisted, MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries, GetRemainingDelay: state.GetRemainingExitDelay,
 		AllowsExit: func(alias ids.NodeAlias) bool { return !state.IsUnlisted(alias) },
 		DiscloseSamples: func(_ context.Context, aliases []ids.NodeAlias) error {
 			if len(aliases) > 0 && state.IsUnlisted(exitingAlias) {
@@ -62,37 +52,62 @@ func runRecovery(t *testing.T, absence time.Duration, steps ...string) fleet.Fac
 			return []*repairpb.ShardReport{{FleetEpoch: state.GetNode(exitingAlias).ExitEpoch, VacatedAliases: []uint32{exitingAlias}}}, nil
 		},
 	})
-	go func() { _ = monitor.Run(t.Context()) }()
-	time.Sleep(10 * checkInterval)
-	return fleet.Facts(state.GetNode(exitingAlias).Facts)
+	runMonitor := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*checkInterval)
+		defer cancel()
+		testcheck.RequireNoError(t, monitor.Run(ctx))
+	}
+	for _, step := range append([]string{"token", "join"}, steps...) {
+		var err error
+		switch groups.AdvanceTime(time.Minute); step {
+		case "recovery":
+			start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 1}}
+			_, err = control.Propose(t.Context(), group, control.TagIncarnation, &restorepb.Command{Operation: start})
+		case "backup":
+			point := &restorepb.Command_RecordRestorePoint{RecordRestorePoint: int64(group.GetTime())}
+			_, err = control.Propose(t.Context(), group, control.TagIncarnation, &restorepb.Command{Operation: point})
+		case "monitor":
+			runMonitor()
+		case "day":
+			groups.AdvanceTime(day)
+		default:
+			_, err = control.ProposeCore(t.Context(), group, commands[step])
+		}
+		testcheck.RequireNoError(t, err)
+	}
+	groups.AdvanceTime(absence)
+	runMonitor()
+	progress, err := monitor.GetProgress(t.Context(), exitingAlias)
+	testcheck.RequireNoError(t, err)
+	return fleet.Facts(state.GetNode(exitingAlias).Facts), progress
 }
 
 func TestExitingNodeThatNeverReturnsAfterARecoveryExits(t *testing.T) {
-	const day = 24 * time.Hour
 	for name, test := range map[string]struct {
 		absence  time.Duration
 		steps    []string
 		isExited bool
 	}{
 		"absent since the recovery": {16 * day, []string{"exit", "recovery", "offline"}, true},
+		"backed up since":           {0, slices.Concat([]string{"exit", "recovery", "offline"}, slices.Repeat([]string{"day"}, 16), []string{"backup"}), true},
 		"it may still return":       {14 * day, []string{"exit", "recovery", "offline"}, false},
 		"offline in the backup":     {16 * day, []string{"exit", "offline", "recovery"}, false},
 		"online after the recovery": {16 * day, []string{"exit", "recovery", "day", "offline"}, false},
 		"drained after it":          {16 * day, []string{"recovery", "offline", "exit"}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if facts := runRecovery(t, test.absence, test.steps...); facts.HasAny(fleet.Exited) != test.isExited {
+			if facts, _ := runRecovery(t, test.absence, test.steps...); facts.HasAny(fleet.Exited) != test.isExited {
 				t.Errorf("%s: the node is %s, expected its exit to be %t", name, facts.Summarize(), test.isExited)
 			}
 		})
 	}
 }
 
-// The metadata cannot tell such a node from one that has failed.
+// The metadata cannot tell such a node from one that has failed. An unexpired backup rules the case out.
 func TestNodeWhoseWholeExitIsLostExits(t *testing.T) {
 	bug := testcheck.KnownBug{Name: "followup-23", ExpectedError: errors.New("the node awaits its disqualification")}
 	var facts fleet.Facts
-	synctest.Test(t, func(t *testing.T) { facts = runRecovery(t, 29*24*time.Hour, "recovery", "offline") })
+	synctest.Test(t, func(t *testing.T) { facts, _ = runRecovery(t, 29*24*time.Hour, "recovery", "offline") })
 	testcheck.ExpectFailure(t, bug, func() error {
 		if facts.HasAny(fleet.Exited) {
 			return nil
@@ -102,14 +117,25 @@ func TestNodeWhoseWholeExitIsLostExits(t *testing.T) {
 }
 
 // No slot names the pieces of deleted segments, which a restore within gc.trash_retention needs.
-func TestWholeFleetExitsOnlyAfterTheTrashRetention(t *testing.T) {
-	bug := testcheck.KnownBug{Name: "followup-11", ExpectedError: errors.New("the last holder of the trash has exited")}
-	var facts fleet.Facts
-	synctest.Test(t, func(t *testing.T) { facts = runRecovery(t, time.Minute, "exit") })
-	testcheck.ExpectFailure(t, bug, func() error {
-		if facts.HasAny(fleet.Exited) {
-			return bug.ExpectedError
-		}
-		return nil
-	})
+func TestNodeExitsOnlyAfterEachEarlierBackupHasExpired(t *testing.T) {
+	for name, test := range map[string]struct {
+		elapsed  time.Duration
+		steps    []string
+		isExited bool
+	}{
+		"no backup":                      {0, []string{"exit"}, true},
+		"a current backup":               {0, []string{"backup", "exit"}, false},
+		"an unexpired backup":            {5 * day, []string{"backup", "day", "exit", "monitor"}, false},
+		"an expired backup":              {6 * day, []string{"backup", "day", "exit", "monitor"}, true},
+		"a backup during the moves":      {6 * day, []string{"exit", "day", "day", "backup", "monitor"}, false},
+		"a later backup within the wait": {5 * day, []string{"backup", "day", "exit", "monitor", "day", "backup", "monitor"}, false},
+		"a later backup after the wait":  {6 * day, []string{"backup", "day", "exit", "monitor", "day", "backup", "monitor"}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			facts, progress := runRecovery(t, test.elapsed, test.steps...)
+			if facts.HasAny(fleet.Exited) != test.isExited || strings.Contains(progress.BlockingReason, "gc.trash_retention") == test.isExited {
+				t.Errorf("%s: the node is %s with reason %q, expected its exit to be %t", name, facts.Summarize(), progress.BlockingReason, test.isExited)
+			}
+		})
+	}
 }

@@ -46,7 +46,9 @@ type Config struct {
 	IsUnlisted func(ids.NodeAlias) bool
 	// MayHaveExitedInLostEntries is that of control.State.
 	MayHaveExitedInLostEntries func(ids.NodeAlias, settings.Values, clustertime.Time) bool
-	Logger                     *slog.Logger
+	// GetRemainingDelay is control.State.GetRemainingExitDelay.
+	GetRemainingDelay func(ids.NodeAlias, settings.Values, clustertime.Time) time.Duration
+	Logger            *slog.Logger
 }
 
 // Monitor marks nodes as exited on the control leader, and answers GetProgress on any
@@ -100,7 +102,7 @@ func (monitor *Monitor) listCandidates(previous []candidate) (candidates []candi
 	view, _ := monitor.config.Fleet.GetView()
 	now := monitor.config.Groups.GetGroup(ids.ControlGroup).GetTime()
 	for node := range view.Nodes.AllNodes() {
-		if !ranking.IsExitInProgress(node.Facts) {
+		if !ranking.IsExitInProgress(node.Facts) || monitor.config.GetRemainingDelay(node.Alias, view.Settings, now) > 0 {
 			continue
 		}
 		isUnlisted := monitor.config.IsUnlisted(node.Alias)
@@ -158,11 +160,20 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 		_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_MarkExited{
 			MarkExited: &controlpb.MarkExited{Alias: uint32(node.Alias), MinScanEpoch: minScanEpoch},
 		}})
-		if err == nil {
-			monitor.config.Logger.Info("node has exited", "node", node.ID)
-		} else if !errors.Is(err, controlerror.ErrExitBlocked) {
+		switch delay := monitor.getRemainingDelay(node.Alias); {
+		case errors.Is(err, controlerror.ErrExitBlocked):
+		case err != nil:
 			return fmt.Errorf("mark node %s exited: %w", node.ID, err)
+		case delay > 0:
+			monitor.config.Logger.Info("node exits once no backup needs its pieces", "node", node.ID, "delay", delay.Round(time.Second))
+		default:
+			monitor.config.Logger.Info("node has exited", "node", node.ID)
 		}
 	}
 	return nil
+}
+
+func (monitor *Monitor) getRemainingDelay(alias ids.NodeAlias) time.Duration {
+	view, _ := monitor.config.Fleet.GetView()
+	return monitor.config.GetRemainingDelay(alias, view.Settings, monitor.config.Groups.GetGroup(ids.ControlGroup).GetTime())
 }

@@ -84,7 +84,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			AllowsExit: func(ids.NodeAlias) bool { return !hasOpenChallenge.Load() },
 			IsUnlisted: func(ids.NodeAlias) bool { return isUnlisted.Load() },
 			Groups:     groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
-			MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries,
+			MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries, GetRemainingDelay: state.GetRemainingExitDelay,
 			FetchReports: func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 				mutex.Lock()
 				defer mutex.Unlock()

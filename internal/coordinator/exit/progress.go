@@ -18,7 +18,7 @@ type Progress struct {
 	RemainingPieces uint64
 	// BlockedPieces is the part of RemainingPieces that cannot be replaced now.
 	BlockedPieces uint64
-	// BlockingReason is empty if the exit needs only time.
+	// BlockingReason is empty if the exit needs only the time to move the pieces.
 	BlockingReason string
 }
 
@@ -47,7 +47,7 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 		}
 	}
 	progress.BlockingReason = monitor.describeNodeBlocker(alias, facts)
-	switch {
+	switch delay := monitor.getRemainingDelay(alias); {
 	case progress.BlockingReason != "":
 	case progress.BlockedPieces > 0:
 		progress.BlockingReason = fmt.Sprintf(
@@ -58,6 +58,9 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 		progress.BlockingReason = "the operator has paused repair"
 	case progress.RemainingPieces == 0 && !monitor.config.AllowsExit(alias):
 		progress.BlockingReason = "an audit of the node is not finished"
+	case delay > 0:
+		progress.BlockingReason = fmt.Sprintf("a restore of the cluster's backup can need the node's pieces for another %s (%s)",
+			delay.Round(time.Second), settings.GCTrashRetention.GetName())
 	}
 	return progress, nil
 }

@@ -9,10 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
-	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -20,9 +18,6 @@ import (
 // massSuspensionPercent of the active nodes may be suspended without confirmation. Earlier
 // suspensions count, so that a loop over single nodes stops too.
 const massSuspensionPercent = 10
-
-// massExitPercent of the nodes leave a deleted segment at the repair threshold 39 of its 52 pieces on average.
-const massExitPercent = 25
 
 // Change describes what a command would do, for Client.AssessChange.
 type Change struct {
@@ -95,19 +90,6 @@ func (snapshot *Fleet) PlanDrain(members []Member) *Change {
 	change := snapshot.planFactChange("drain", listActiveWithout(members, fleet.Exiting), fleet.Exiting)
 	if len(change.Members) > 0 {
 		change.addHazard("an exit cannot be canceled")
-	}
-	retention := settings.GCTrashRetention.Get(snapshot.view.Settings)
-	exitCount := len(change.Members)
-	for _, node := range snapshot.nodes {
-		facts := fleet.Facts(node.Record.GetFacts())
-		isRecent := snapshot.controlTime.Sub(clustertime.Time(node.Record.GetExitRequestedAt())) < retention
-		if facts.HasAny(fleet.Exiting|fleet.Exited) && (isRecent || !facts.IsFinal()) {
-			exitCount++
-		}
-	}
-	if len(change.Members) > 0 && exitCount*100 > snapshot.countActiveNodes()*massExitPercent {
-		change.addHazard("%d nodes would exit within %s, so a restore might not return the objects that were deleted before: "+
-			"exits do not move their pieces", exitCount, settings.GCTrashRetention.GetName())
 	}
 	return change
 }
