@@ -26,6 +26,7 @@ func TestReportCountsASegmentThatWasInjuredAfterTheLastScan(t *testing.T) {
 func TestReplicaWithoutALeaderReportsTheUsageOfItsLastLeader(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 100, 0)
+	cluster.waitUntil("the empty shards are scanned", func(sum totals) bool { return sum.total == 0 })
 	cluster.addSegments(5, smallSize, 80)
 	shard := cluster.uploads[0].id.Shard()
 	request := &repairpb.GetShardReportRequest{
