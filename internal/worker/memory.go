@@ -53,9 +53,24 @@ func prepareHeap(ctx context.Context, memoryBudget int64, getConnectionCount fun
 
 // getSpoolCapacity leaves half of the free space of directory to other programs.
 func getSpoolCapacity(directory string) (int64, error) {
-	var statistics unix.Statfs_t
-	if err := unix.Statfs(directory, &statistics); err != nil {
+	freeSpace, err := getFreeSpace(directory)
+	if err != nil {
 		return 0, fmt.Errorf("measure the free space of the spool directory %s, which TMPDIR selects: %w", directory, err)
 	}
-	return int64(min(float64(statistics.Bavail)*float64(statistics.Bsize)/2, maxSpoolCapacity)), nil
+	return int64(min(freeSpace/2, maxSpoolCapacity)), nil
+}
+
+// getCheckpointCapacity leaves a quarter of the free space of directory to other programs, if it also has the spool.
+func getCheckpointCapacity(directory string) (int64, error) {
+	freeSpace, err := getFreeSpace(directory)
+	if err != nil {
+		return 0, fmt.Errorf("measure the free space of the configuration directory %s: %w", directory, err)
+	}
+	return int64(min(freeSpace/4, maxSpoolCapacity/2)), nil
+}
+
+func getFreeSpace(directory string) (byteCount float64, err error) {
+	var statistics unix.Statfs_t
+	err = unix.Statfs(directory, &statistics)
+	return float64(statistics.Bavail) * float64(statistics.Bsize), err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/suspect"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/internal/worker/auditor"
+	"github.com/nimbara/nimbara/internal/worker/checkpoint"
 	"github.com/nimbara/nimbara/internal/worker/fitness"
 	"github.com/nimbara/nimbara/internal/worker/rebuild"
 )
@@ -41,6 +43,8 @@ const (
 	warmInterval = 2 * time.Second
 	// reservedDescriptors serve the coordinators, the spool and the probes. A worker accepts no customers.
 	reservedDescriptors = 1024
+	// checkpointDirectoryName is beside the configuration file, because systemd empties a service's temporary directories.
+	checkpointDirectoryName = "checkpoints"
 )
 
 // Run works until ctx is canceled. It waits for the coordinators without a time limit.
@@ -81,6 +85,10 @@ func RunWithPool(
 	if err != nil {
 		logger.Error("running without a spool", "error", err)
 	}
+	checkpointCapacity, err := getCheckpointCapacity(settings.Directory)
+	if err != nil {
+		logger.Error("running without checkpoints", "error", err)
+	}
 	coordinators, err := settings.NewRouter()
 	if err != nil {
 		return err
@@ -118,6 +126,7 @@ func RunWithPool(
 		ReportSuspect: suspects.ReportPiece,
 		MemoryBudget:  memoryBudget,
 		Spool:         spillfile.NewSpool(spoolDirectory, spoolCapacity),
+		Checkpoints:   checkpoint.NewDirectory(filepath.Join(settings.Directory, checkpointDirectoryName), checkpointCapacity),
 		Logger:        logger,
 
 		AreProcessorsSaturated: processlimit.AreProcessorsSaturated,

@@ -485,6 +485,9 @@ type LeaseSegmentsRequest struct {
 	// As in PlanBatchRequest. A takeover ignores max_rank.
 	WorkerId      uint64 `protobuf:"fixed64,5,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
 	TakeoverAgeMs uint64 `protobuf:"varint,6,opt,name=takeover_age_ms,json=takeoverAgeMs,proto3" json:"takeover_age_ms,omitempty"`
+	// The concatenated IDs of segments whose pieces the worker has recovered after a restart. The response then has
+	// those that exist, in any state, and the lease acquires them only as a RestoredLease.
+	SegmentIds    []byte `protobuf:"bytes,7,opt,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +562,13 @@ func (x *LeaseSegmentsRequest) GetTakeoverAgeMs() uint64 {
 		return x.TakeoverAgeMs
 	}
 	return 0
+}
+
+func (x *LeaseSegmentsRequest) GetSegmentIds() []byte {
+	if x != nil {
+		return x.SegmentIds
+	}
+	return nil
 }
 
 type LeaseSegmentsResponse struct {
@@ -1310,14 +1320,16 @@ const file_repairpb_work_proto_rawDesc = "" +
 	"\x12LeaseBytesResponse\x12 \n" +
 	"\fvalid_for_us\x18\x01 \x01(\x04R\n" +
 	"validForUs\x12!\n" +
-	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"\xcc\x01\n" +
+	"\fis_emergency\x18\x02 \x01(\bR\visEmergency\"\xed\x01\n" +
 	"\x14LeaseSegmentsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\bmax_rank\x18\x02 \x01(\rR\amaxRank\x12!\n" +
 	"\fmax_segments\x18\x03 \x01(\rR\vmaxSegments\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x1b\n" +
 	"\tworker_id\x18\x05 \x01(\x06R\bworkerId\x12&\n" +
-	"\x0ftakeover_age_ms\x18\x06 \x01(\x04R\rtakeoverAgeMs\"\xbd\x02\n" +
+	"\x0ftakeover_age_ms\x18\x06 \x01(\x04R\rtakeoverAgeMs\x12\x1f\n" +
+	"\vsegment_ids\x18\a \x01(\fR\n" +
+	"segmentIds\"\xbd\x02\n" +
 	"\x15LeaseSegmentsResponse\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x04R\aleaseId\x12'\n" +
 	"\x0fcommit_deadline\x18\x02 \x01(\x03R\x0ecommitDeadline\x12\x1f\n" +

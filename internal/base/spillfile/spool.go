@@ -91,7 +91,7 @@ func (spool *Spool) ReadEntry(entry *Entry, blocks [][]byte) error {
 	return nil
 }
 
-// RemoveEntry frees the space of an entry that no ReadEntry uses. It is called once for each entry.
+// RemoveEntry frees the space of entry, so a concurrent or later ReadEntry may fail. It is called once for each entry.
 func (spool *Spool) RemoveEntry(entry *Entry) {
 	spool.mutex.Lock()
 	defer spool.mutex.Unlock()

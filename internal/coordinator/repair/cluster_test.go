@@ -35,6 +35,7 @@ import (
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/worker/checkpoint"
 	"github.com/nimbara/nimbara/internal/worker/fitness"
 	"github.com/nimbara/nimbara/internal/worker/rebuild"
 	"github.com/nimbara/nimbara/proto/repairpb"
@@ -84,6 +85,9 @@ type testCluster struct {
 	areWorkersSuspended atomic.Bool
 	// spool is rebuild.Config.Spool.
 	spool rebuild.Spool
+	// These are the arguments of checkpoint.NewDirectory. The default has no room.
+	checkpointPath     string
+	checkpointCapacity int64
 	// worker is the last one that was started.
 	worker      *rebuild.Worker
 	incarnation atomic.Uint64
@@ -243,6 +247,7 @@ func (cluster *testCluster) startWorkerWithPool(poolConfig piecerpc.PoolConfig) 
 		Fitness:       testFitness{Monitor: fitness.NewMonitor(fitness.Config{}), isSuspended: &cluster.areWorkersSuspended},
 		MemoryBudget:  cmp.Or(cluster.workerMemoryBudget, 1<<30),
 		Spool:         cluster.spool,
+		Checkpoints:   checkpoint.NewDirectory(cluster.checkpointPath, cluster.checkpointCapacity),
 		Logger:        slog.New(slog.DiscardHandler),
 		ReportSuspect: func(alias ids.NodeAlias, _ ids.PieceID) { cluster.suspects.Store(alias, true) },
 

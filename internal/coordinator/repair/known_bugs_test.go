@@ -48,16 +48,13 @@ func (cluster *virtualCluster) expectLowHealth(bugName string, minHealth int) {
 	})
 }
 
-func TestRebuiltPiecesOutlastARestartOfTheirWorker(t *testing.T) {
+// The worker has no room for checkpoints.
+func TestRebuiltPiecesOutlastARestartOfAWorkerWithAFullDisk(t *testing.T) {
 	const health, failedCount = 38, 10
 	runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
 		cluster.addSegments(1, smallSize, health)
 		cluster.setBehavior(health+1, slowTargetNodeCount, piecetest.Frozen)
-		stop := cluster.startWorkerWithPool(piecerpc.PoolConfig{
-			Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return cluster.listenersByAddress[address].DialContext(ctx)
-			},
-		})
+		stop := cluster.startWorker()
 		time.Sleep(3 * time.Second)
 		stop()
 		cluster.setFacts(failedCount, fleet.Offline)

@@ -56,6 +56,9 @@ func (service *Service) LeaseSegments(
 	view := assessor.GetView()
 	response := &repairpb.LeaseSegmentsResponse{LeaseId: service.newLeaseID(), FleetEpoch: uint64(view.Nodes.GetEpoch())}
 	response.MaxRestoredHealth = uint32(assessor.MaxRestoredHealth)
+	if len(request.SegmentIds) > 0 {
+		return response, readListedSegments(ctx, term, request.SegmentIds, response)
+	}
 	// The scheduler still plans with the previous leader's report.
 	isRestoring := time.Since(term.startedAt) < firstReportDelay
 	if isRestoring || settings.RepairPaused.Get(view.Settings) {
@@ -104,11 +107,50 @@ func (service *Service) LeaseSegments(
 		// The lease expires.
 		return nil, err
 	}
-	commitWindow := getCommitWindow(byteCount, settings.RepairBandwidthLimit.Get(view.Settings))
-	response.CommitDeadline = int64(now.Add(commitWindow))
+	term.startLease(response, now, getCommitWindow(byteCount, settings.RepairBandwidthLimit.Get(view.Settings)))
+	return response, nil
+}
+
+// startLease completes a response whose records have been read at readTime.
+func (term *shardTerm) startLease(response *repairpb.LeaseSegmentsResponse, readTime clustertime.Time, commitWindow time.Duration) {
+	response.CommitDeadline = int64(readTime.Add(commitWindow))
 	response.CommitWindowMs = uint64(commitWindow.Milliseconds())
 	term.traffic.recordTraffic(&repairpb.Traffic{LeaseId: response.LeaseId}, time.Now())
-	return response, nil
+}
+
+// readListedSegments adds the segments of encodedIDs that exist to response. The queue may lack them, because they
+// can have become unrecoverable.
+func readListedSegments(ctx context.Context, term *shardTerm, encodedIDs []byte, response *repairpb.LeaseSegmentsResponse) error {
+	segmentIDs, err := parseConcatenatedIDs(encodedIDs)
+	if err != nil {
+		return err
+	}
+	return term.group.Read(ctx, func(store kv.Reader, now clustertime.Time) error {
+		for _, id := range segmentIDs {
+			stored, err := metadata.ReadSegmentView(store, id)
+			if errors.Is(err, objecterror.ErrSegmentNotFound) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			response.SegmentIds = append(response.SegmentIds, id[:]...)
+			response.Records = append(response.Records, stored.GetBytes())
+		}
+		term.startLease(response, now, minCommitWindow)
+		return nil
+	})
+}
+
+func parseConcatenatedIDs(encodedIDs []byte) (segmentIDs []ids.SegmentID, err error) {
+	const idSize = len(ids.SegmentID{})
+	if size := len(encodedIDs); size%idSize != 0 || size > idSize*maxLeaseSegments {
+		return nil, fmt.Errorf("segment_ids has %d bytes, expected at most %d IDs of %d bytes: %w",
+			size, maxLeaseSegments, idSize, rpcerror.ErrInvalidArgument)
+	}
+	for encodedID := range slices.Chunk(encodedIDs, idSize) {
+		segmentIDs = append(segmentIDs, ids.SegmentID(encodedID))
+	}
+	return segmentIDs, nil
 }
 
 func getCommitWindow(byteCount, bandwidthLimit int64) time.Duration {
@@ -222,19 +264,14 @@ func readLostSlots(ctx context.Context, term *shardTerm, losses []*repairpb.Segm
 func (service *Service) restoreLease(
 	ctx context.Context, term *shardTerm, repairQueue *queue.Queue, restored *repairpb.RestoredLease,
 ) error {
-	const idSize = len(ids.SegmentID{})
-	if size := len(restored.SegmentIds); size%idSize != 0 || size > idSize*maxLeaseSegments {
-		return fmt.Errorf("segment_ids has %d bytes, expected at most %d IDs of %d bytes: %w",
-			size, maxLeaseSegments, idSize, rpcerror.ErrInvalidArgument)
-	}
-	var segmentIDs []ids.SegmentID
-	for encodedID := range slices.Chunk(restored.SegmentIds, idSize) {
-		segmentIDs = append(segmentIDs, ids.SegmentID(encodedID))
+	segmentIDs, err := parseConcatenatedIDs(restored.SegmentIds)
+	if err != nil {
+		return err
 	}
 	defer term.isReportStale.Store(true)
 	var items []queue.Item
 	assessor := service.config.Checker.GetShardAssessor(term.shard)
-	_, err := visitSegments(ctx, term, repairQueue, segmentIDs, assessor, func(_ record.View, item queue.Item) {
+	_, err = visitSegments(ctx, term, repairQueue, segmentIDs, assessor, func(_ record.View, item queue.Item) {
 		items = append(items, item)
 	})
 	if err != nil {

@@ -136,8 +136,8 @@ func (cluster *virtualCluster) limitUplinks(lastAlias, bytesPerSecond int) {
 }
 
 // startWorker starts a worker that keeps its connections to frozen nodes.
-func (cluster *virtualCluster) startWorker() {
-	cluster.startWorkerWithPool(piecerpc.PoolConfig{
+func (cluster *virtualCluster) startWorker() (stop context.CancelFunc) {
+	return cluster.startWorkerWithPool(piecerpc.PoolConfig{
 		StallTimeout: time.Hour,
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
 			connection, err := cluster.listenersByAddress[address].DialContext(ctx)

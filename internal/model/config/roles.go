@@ -140,6 +140,8 @@ type Worker struct {
 	MemoryBudget string `toml:"memory_budget,omitempty" comment:"Memory for pieces under repair, such as 4GiB."`
 	// MemoryBudgetBytes is the parsed MemoryBudget, or 0 for the default.
 	MemoryBudgetBytes int64 `toml:"-"`
+	// Directory contains the configuration file.
+	Directory string `toml:"-"`
 }
 
 // MinWorkerMemoryBudget is twice the memory of the largest rebuild.
@@ -169,6 +171,7 @@ func parseMemorySize(key, value string, minSize int64) (int64, error) {
 func LoadWorker(path string) (*Worker, error) {
 	worker := &Worker{}
 	return worker, load(path, worker, func(directory string) error {
+		worker.Directory = directory
 		if err := worker.loadFiles(directory); err != nil {
 			return err
 		}

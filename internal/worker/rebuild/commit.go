@@ -12,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/rpc/workwire"
+	"github.com/nimbara/nimbara/internal/worker/checkpoint"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -135,14 +136,18 @@ func (delivery *delivery) commitIfDue(lease *lease) {
 	lease.uncommittedTasks = postponedTasks
 	lease.isCommitting = true
 	requests := delivery.buildCommitRequests(lease, committedTasks)
+	obsoleteFiles := lease.takeObsoleteCheckpoints(committedTasks)
 	delivery.worker.goroutines.Go(func() {
 		outcome := delivery.worker.sendCommits(delivery.ctx, lease, requests)
-		delivery.postEvent(func() { delivery.handleEndedCommit(lease, outcome) })
+		delivery.postEvent(func() { delivery.handleEndedCommit(lease, outcome, obsoleteFiles) })
 	})
 }
 
-func (delivery *delivery) handleEndedCommit(lease *lease, outcome commitOutcome) {
+func (delivery *delivery) handleEndedCommit(lease *lease, outcome commitOutcome, obsoleteFiles []checkpoint.File) {
 	lease.isCommitting = false
+	if !outcome.hasFailed {
+		delivery.checkpoints.obsoleteFiles = append(delivery.checkpoints.obsoleteFiles, obsoleteFiles...)
+	}
 	delivery.releaseResentPieces(lease, outcome)
 	if len(lease.uncommittedTasks) > 0 {
 		delivery.commitIfDue(lease)

@@ -64,6 +64,7 @@ type delivery struct {
 	smallTargets targetSubset
 	review       reviewState
 	spool        spoolState
+	checkpoints  checkpointState
 }
 
 func newDelivery(worker *Worker) *delivery {
@@ -106,6 +107,7 @@ func (delivery *delivery) run(ctx context.Context) {
 			delivery.now = time.Now()
 			delivery.reviewTasks()
 			delivery.reviewWrites()
+			delivery.writeCheckpoints()
 			delivery.freeMemory()
 			delivery.commitDueLeases()
 		case <-ctx.Done():

@@ -16,7 +16,9 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/model/settings"
+	"github.com/nimbara/nimbara/internal/worker/checkpoint"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -77,6 +79,8 @@ type lease struct {
 	isCommitting bool
 	// resentPieces are in resendMarking, and wait for the commit in progress.
 	resentPieces []*piece
+	// checkpointFiles are removed after the final commit of their segment.
+	checkpointFiles map[ids.SegmentID][]checkpoint.File
 }
 
 // getCommitDeadline returns the deadline of a write that starts at now, which leaves it at least commitWindow/2. A
@@ -260,7 +264,7 @@ func (batch *batch) leaseJobs(workerContext context.Context, assignment *repairp
 	response, err := worker.Coordinator.LeaseSegments(batch.ctx, assignment)
 	lease.requestDuration = time.Since(sentAt)
 	worker.leasingBytes.Add(-lease.plannedBytes)
-	if err != nil && batch.ctx.Err() == nil {
+	if err != nil && batch.ctx.Err() == nil && !errors.Is(err, rpcerror.ErrInvalidArgument) {
 		worker.skipShard(workerContext, assignment.Shard)
 	}
 	if err != nil || len(response.Records) == 0 {

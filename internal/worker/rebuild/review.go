@@ -60,6 +60,7 @@ func (delivery *delivery) reviewTasks() {
 			return
 		}
 		*review = reviewState{remainingTasks: sortByHealth(delivery.tasks), startedAt: delivery.now}
+		delivery.checkpoints.dueTasks = nil
 		delivery.smallTargets.seed = rand.Uint64() // It applies from the next targetPolicy.
 		delivery.worker.memory.expireCachedSources(delivery.now)
 	}
@@ -71,6 +72,7 @@ func (delivery *delivery) reviewTasks() {
 			continue
 		}
 		selectionCount := delivery.reviewTask(task)
+		delivery.scheduleCheckpoint(task)
 		cost += selectionCount * selectionCost
 		if selectionCount > 0 && time.Since(delivery.now) >= maxReviewDuration {
 			break

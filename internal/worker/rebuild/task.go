@@ -38,6 +38,10 @@ func (leased *leasedSegment) isRevoked() bool {
 	return leased.lease.isRevoked[leased.indexInLease].Load()
 }
 
+func (leased *leasedSegment) hasFinalCommit() bool {
+	return leased.lease.isCommitted[leased.indexInLease].Load()
+}
+
 func (leased *leasedSegment) isAbandoned() bool { return leased.lease.batch.ctx.Err() != nil }
 
 func (leased *leasedSegment) isLarge() bool { return leased.layout.PieceLength >= minLargePieceLength }
@@ -159,6 +163,8 @@ type piece struct {
 	inlineWrites [1]*pieceWrite
 	// isSpooling is set while another goroutine writes blocks to the spool.
 	isSpooling bool
+	// isCheckpointed is set while the piece is in a checkpoint, or is being written to one.
+	isCheckpointed bool
 	// hasEnded is set once the piece is stored or dropped.
 	hasEnded    bool
 	resendState resendState

@@ -4,7 +4,8 @@
 // the writes.
 //
 // No slow write holds memory that a job waits for: those have their own part of the budget, and the other pending pieces
-// move to a spool file. journal/repair-delivery.md has the design.
+// move to a spool file. Those of urgent segments also get checkpoints, which outlast a restart.
+// journal/repair-delivery.md has the design.
 //
 // The order of the durable steps makes a crash at any point safe: pieces are stored
 // before they are committed, and garbage collection removes those that never are.
@@ -27,6 +28,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ranking"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
+	"github.com/nimbara/nimbara/internal/worker/checkpoint"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
@@ -58,8 +60,10 @@ type Config struct {
 	// MemoryBudget bounds the piece bytes in memory.
 	MemoryBudget int64
 	// Spool holds the pending pieces that MemoryBudget has no room for.
-	Spool  Spool
-	Logger *slog.Logger
+	Spool Spool
+	// Checkpoints keeps pending pieces of urgent segments for the next process.
+	Checkpoints *checkpoint.Directory
+	Logger      *slog.Logger
 }
 
 // Worker executes repairs and moves. Any number of workers may run.
@@ -125,6 +129,7 @@ func (worker *Worker) Run(ctx context.Context) error {
 	goroutines.Go(func() { worker.renewLeases(ctx) })
 	goroutines.Go(func() { worker.publishStatistics(ctx) })
 	goroutines.Go(func() { worker.runTakeoverLoop(ctx) })
+	goroutines.Go(func() { worker.recoverCheckpoints(ctx) })
 	for index := range leaseLoopCount {
 		goroutines.Go(func() { worker.runLeaseLoop(ctx, index) })
 	}
