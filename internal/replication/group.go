@@ -32,6 +32,8 @@ type hostedGroup struct {
 	leadership   *Leadership
 	view         atomic.Pointer[consensus.View]
 	appliedState atomic.Pointer[pb.AppliedState]
+	// termStart is the argument of a ProposalCheck. Only the holder of the node uses it.
+	termStart clustertime.Time
 	// requestCount counts the reads and writes, without background work, since the last tick. Leaders are balanced by it.
 	requestCount atomic.Int64
 	// proposalPermits lets a backup delay the proposals. Each holds one permit until it returns.
@@ -72,6 +74,9 @@ func newHostedGroup(host *Host, id ids.GroupID) *hostedGroup {
 }
 
 func (g *hostedGroup) publish(view consensus.View) {
+	if view.LeaderTerm != 0 && view.LeaderTerm != g.view.Load().LeaderTerm {
+		g.termStart = g.GetTime()
+	}
 	switch previous := g.view.Swap(&view); view.LeaderTerm {
 	case previous.LeaderTerm:
 	case 0:
@@ -134,19 +139,32 @@ func (g *hostedGroup) Propose(ctx context.Context, command []byte) (any, error) 
 	}
 	defer g.proposalPermits.Release(1)
 	proposal := consensus.NewProposal(command)
+	check := GetProposalCheck(ctx)
 	return g.submitWrite(ctx, func(node *consensus.Node, complete consensus.Completion) {
 		if !g.host.delaysProposals {
-			node.Propose(g.id, proposal, complete)
+			g.appendProposal(node, proposal, check, complete)
 			return
 		}
 		g.host.delayedProposals = append(g.host.delayedProposals, func(node *consensus.Node) {
 			if err := ctx.Err(); err != nil {
 				complete(nil, err)
 			} else {
-				node.Propose(g.id, proposal, complete)
+				g.appendProposal(node, proposal, check, complete)
 			}
 		})
 	})
+}
+
+func (g *hostedGroup) appendProposal(
+	node *consensus.Node, proposal consensus.Proposal, check ProposalCheck, complete consensus.Completion,
+) {
+	if err := g.CheckLeader(); err != nil { // termStart is that of an earlier term.
+		complete(nil, err)
+	} else if err := check(g.termStart); err != nil {
+		complete(nil, err)
+	} else {
+		node.Propose(g.id, proposal, complete)
+	}
 }
 
 func (g *hostedGroup) joinRead() *future {

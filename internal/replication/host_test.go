@@ -211,3 +211,28 @@ func TestUnconfirmedReadFollowsAProposalOnlyOnTheLeader(t *testing.T) {
 		return answerCount == 1
 	})
 }
+
+func TestProposalCheckRefusesACommandAndKnowsTheStartOfTheTerm(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, 1, 3)
+	member := cluster.members[0]
+	cluster.putAll("key", "value")
+	earlierTermTime := member.host.GetGroup(1).GetTime()
+	cluster.stop(member)
+	cluster.start(member)
+	errRefused := errors.New("refused by the check")
+	cluster.callLeader(1, func(ctx context.Context, group replication.Group) error {
+		latestStart := group.GetTime()
+		_, err := group.Propose(replication.WithProposalCheck(ctx, func(termStart clustertime.Time) error {
+			if termStart < earlierTermTime || termStart > latestStart {
+				t.Errorf("termStart is %d, expected %d to %d", termStart, earlierTermTime, latestStart)
+			}
+			return errRefused
+		}), []byte("key=refused"))
+		if errors.Is(err, errRefused) {
+			return nil
+		}
+		return err
+	})
+	cluster.expectAll("key", "value")
+}

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/control"
+	"github.com/nimbara/nimbara/internal/coordinator/writeorder"
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/controlerror"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/proto/controlpb"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -25,6 +26,15 @@ type bucketService struct {
 	controlpb.UnimplementedBucketsServer
 	*Server
 	changeRates keyedLimiter[uint64]
+	sequencer   writeorder.Sequencer
+}
+
+// withOrderCheck keeps a change of the bucket with name from following a later one.
+func (service *bucketService) withOrderCheck(ctx context.Context, name, requestID string, applyDeadline int64) context.Context {
+	return service.sequencer.WithOrderCheck(ctx, service.replica.group, writeorder.Write{
+		ID: requestID, Deadline: clustertime.Time(applyDeadline),
+		Resources: []writeorder.Resource{writeorder.HashResource(name)},
+	})
 }
 
 // authenticateAtLeader returns the caller once the state is linearizable.
@@ -60,7 +70,7 @@ func (service *bucketService) BeginBucketCreation(ctx context.Context, _ *contro
 	if _, err := service.authenticateAtLeader(ctx); err != nil {
 		return nil, err
 	}
-	deadline := service.replica.group.GetTime().Add(objectlimit.ApplyTimeout)
+	deadline := service.sequencer.IssueDeadline(service.replica.group.GetTime())
 	return &controlpb.BeginBucketCreationResponse{
 		ApplyDeadline: int64(deadline), FeatureVersion: service.replica.group.GetFeatureVersion(),
 	}, nil
@@ -91,7 +101,7 @@ func (service *bucketService) CreateBucket(
 		AccountId: identity.Account.Id, Name: request.Name, ApplyDeadline: request.ApplyDeadline, Changes: request.Changes,
 	}
 	id, err := control.ProposeCore(
-		ctx,
+		service.withOrderCheck(ctx, request.Name, requestID, request.ApplyDeadline),
 		service.replica.group,
 		&controlpb.Command{RequestId: requestID, Operation: &controlpb.Command_CreateBucket{
 			CreateBucket: creation,
@@ -240,7 +250,8 @@ func (service *bucketService) ConfigureBucket(
 			return nil, err
 		}
 	}
-	_, err = control.ProposeCore(ctx, service.replica.group, &controlpb.Command{
+	orderedContext := service.withOrderCheck(ctx, bucket.Name, requestID, request.ApplyDeadline)
+	_, err = control.ProposeCore(orderedContext, service.replica.group, &controlpb.Command{
 		RequestId: requestID,
 		Operation: &controlpb.Command_ConfigureBucket{ConfigureBucket: &controlpb.ConfigureBucket{
 			BucketId: request.BucketId, Change: request.Change, ApplyDeadline: request.ApplyDeadline,

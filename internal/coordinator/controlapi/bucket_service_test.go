@@ -19,3 +19,13 @@ func TestBucketIsNotCreatedAfterItsApplyDeadline(t *testing.T) {
 	expectError(t, "CreateBucket", err, objecterror.ErrApplyDeadlineExceeded)
 	f.createBucket(key, "photos", nil)
 }
+
+func TestAbandonedBucketCreationDoesNotFollowALaterOne(t *testing.T) {
+	f := newFixture(t, controltest.Options{})
+	key := f.createCustomer("acme")
+	begun := controltest.Must(f.buckets.BeginBucketCreation(f.newContext(key), &controlpb.BeginBucketCreationRequest{}))
+	f.createBucket(key, "photos", nil)
+	_, err := f.buckets.CreateBucket(f.newContext(key),
+		&controlpb.CreateBucketRequest{Name: "photos", RequestId: make([]byte, 16), ApplyDeadline: begun.ApplyDeadline})
+	expectError(t, "CreateBucket", err, objecterror.ErrApplyDeadlineExceeded)
+}

@@ -93,3 +93,64 @@ func TestRenewedWriteIsNotAppliedTwice(t *testing.T) {
 	_, err = f.HeadObject(t.Context(), &pb.HeadObjectRequest{BucketId: 1, Key: "key"})
 	f.expectError(err, objecterror.ErrObjectNotFound)
 }
+
+func (f *fixture) beginWrite(key string) *pb.BeginMutationResponse {
+	begun, err := f.BeginMutation(f.t.Context(), &pb.BeginMutationRequest{BucketId: 1, Keys: []string{key}})
+	f.expectError(err, nil)
+	return begun
+}
+
+func (f *fixture) putEmptyObject(key string, begun *pb.BeginMutationResponse) error {
+	_, err := f.CommitObject(f.t.Context(), &pb.CommitObjectRequest{
+		BucketId: 1, Key: key, Content: &pb.Content{Ticket: begun.GetTicket()}, ApplyDeadline: begun.GetApplyDeadline(),
+	})
+	return err
+}
+
+func (f *fixture) deleteKey(key string, begun *pb.BeginMutationResponse) error {
+	_, err := f.DeleteObjects(f.t.Context(), &pb.DeleteObjectsRequest{
+		BucketId: 1, Objects: []*pb.ObjectToDelete{{Key: key}}, Ticket: begun.GetTicket(), ApplyDeadline: begun.GetApplyDeadline(),
+	})
+	return err
+}
+
+func TestAbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
+	writes := map[string]func(*fixture, string, *pb.BeginMutationResponse) error{
+		"put": (*fixture).putEmptyObject, "delete": (*fixture).deleteKey,
+	}
+	for abandonedName, commitAbandoned := range writes {
+		for laterName, commitLater := range writes {
+			t.Run(abandonedName+" after "+laterName, func(t *testing.T) {
+				f := newFixture(t, 140)
+				abandoned := f.beginWrite("key")
+				f.expectError(commitLater(f, "key", f.beginWrite("key")), nil)
+				f.expectError(commitAbandoned(f, "key", abandoned), objecterror.ErrApplyDeadlineExceeded)
+				_, err := f.HeadObject(t.Context(), &pb.HeadObjectRequest{BucketId: 1, Key: "key"})
+				if exists := err == nil; exists != (laterName == "put") {
+					t.Errorf("HeadObject returned %v, expected the result of the %s", err, laterName)
+				}
+
+				abandoned.ApplyDeadline = f.beginWrite("key").GetApplyDeadline()
+				f.expectError(commitAbandoned(f, "key", abandoned), nil)
+			})
+		}
+	}
+}
+
+func TestPartConflictsOnlyWithItsOwnNumber(t *testing.T) {
+	f := newFixture(t, 140)
+	upload, err := f.CreateUpload(t.Context(), &pb.CreateUploadRequest{BucketId: 1, Key: "key", Ticket: f.beginMutation()})
+	f.expectError(err, nil)
+	commitPart := func(number uint32, begun *pb.BeginMutationResponse) error {
+		_, err := f.CommitPart(t.Context(), &pb.CommitPartRequest{
+			BucketId: 1, Key: "key", Content: &pb.Content{Ticket: begun.GetTicket()}, ApplyDeadline: begun.GetApplyDeadline(),
+			UploadId: upload.GetUploadId(), PartNumber: number,
+		})
+		return err
+	}
+	put, firstPart, secondPart := f.beginWrite("key"), f.beginWrite("key"), f.beginWrite("key")
+	f.expectError(commitPart(2, f.beginWrite("key")), nil)
+	f.expectError(commitPart(2, secondPart), objecterror.ErrApplyDeadlineExceeded)
+	f.expectError(commitPart(1, firstPart), nil)
+	f.expectError(f.putEmptyObject("key", put), nil)
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/coordinator/writeorder"
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -86,6 +87,7 @@ type Server struct {
 	scanPermits  *fairshare.Semaphore
 	applyBudgets []*fairshare.Semaphore
 	bulkBudget   *fairshare.Semaphore
+	sequencers   []writeorder.Sequencer
 
 	invalidReceiptLog rate.Sometimes
 	deletionLog       controlapi.DeletionLog
@@ -108,6 +110,7 @@ func NewServer(config Config) *Server {
 		scanPermits:  newScanPermits(),
 		bulkBudget:   fairshare.NewSemaphore(maxBulkRows),
 		applyBudgets: newApplyBudgets(config.Groups.GetShardCount()),
+		sequencers:   make([]writeorder.Sequencer, config.Groups.GetShardCount()),
 
 		invalidReceiptLog: rate.Sometimes{Interval: invalidReceiptLogInterval},
 	}
@@ -128,6 +131,7 @@ func (server *Server) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { server.selectors.Run(ctx) })
+	tasks.Go(func() { server.discardWriteRecords(ctx) })
 	if server.config.IsApplyBehind != nil {
 		tasks.Go(func() { adjustBulkBudget(ctx, server.bulkBudget, server.config.IsApplyBehind) })
 	}
@@ -150,8 +154,9 @@ type scope struct {
 	keys  []string
 	shard ids.ShardID
 	group replication.Group
-	// applyBudget is that of shard, and bulkBudget the server's. They are set for a customer's request.
+	// applyBudget and sequencer are those of shard, and bulkBudget the server's. They are set for a customer's request.
 	applyBudget, bulkBudget *fairshare.Semaphore
+	sequencer               *writeorder.Sequencer
 	// authorizer is set for a customer's request on keys.
 	authorizer Authorizer
 	// configuration is that of the bucket in the local control replica, and is set with authorizer.
@@ -182,6 +187,7 @@ func (server *Server) authorizeShard(
 	return scope{
 		account: identity.GetAccountID(), identity: identity, bucket: ids.BucketID(bucketID),
 		shard: ids.ShardID(shard), group: group, applyBudget: server.applyBudgets[shard], bulkBudget: server.bulkBudget,
+		sequencer: &server.sequencers[shard],
 	}, err
 }
 

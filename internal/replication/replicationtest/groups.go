@@ -67,7 +67,8 @@ type Group struct {
 
 	mutex sync.Mutex
 	store *kv.Memory
-	now   clustertime.Time
+	// termStart is the argument of a replication.ProposalCheck.
+	now, termStart clustertime.Time
 }
 
 // NewGroup returns a leading group with an empty store.
@@ -91,6 +92,9 @@ func (g *Group) Reload(stateMachine replication.StateMachine) {
 // SetLeader starts or ends a term of leadership.
 func (g *Group) SetLeader(isLeader bool) {
 	if isLeader {
+		g.mutex.Lock()
+		g.termStart = g.now
+		g.mutex.Unlock()
 		g.leadership.BeginTerm()
 	} else {
 		g.leadership.EndTerm()
@@ -124,6 +128,12 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	}
 	g.applyMutex.Lock()
 	defer g.applyMutex.Unlock()
+	g.mutex.Lock()
+	termStart := g.termStart
+	g.mutex.Unlock()
+	if err := replication.GetProposalCheck(ctx)(termStart); err != nil {
+		return nil, err
+	}
 	g.index++
 	transaction := g.openView()
 	result, err := g.stateMachine.Apply(
