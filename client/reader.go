@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
+	"github.com/nimbara/nimbara/internal/rpc/admission"
 	"github.com/nimbara/nimbara/internal/rpc/router"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -70,6 +73,8 @@ type Reader struct {
 	// advancedAt is when a window was last loaded by Read or consumed.
 	advancedAt time.Time
 	timer      *time.Timer
+	// mustRenew is set for a gateway's reader until it starts renewRetention.
+	mustRenew bool
 	// err is the result of every later Read.
 	err error
 }
@@ -94,6 +99,7 @@ func (reader *Reader) open(
 	reader.isEvictable = !isGateway || reader.Object.Size > objectlimit.MaxUnretainedSize
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
+	reader.mustRenew = isGateway
 	reader.timer = time.AfterFunc(maxConsumeTime, reader.evictIfSlow)
 	if reader.Length > 0 {
 		reader.segment, err = client.newRemoteSegment(reader.ctx, target.bucketID, response, reader.position)
@@ -292,6 +298,10 @@ func (reader *Reader) evictIfSlow() {
 		reader.discardWindows()
 		return
 	}
+	if reader.mustRenew { // Most readers end before this, and need no further timer.
+		reader.mustRenew = false
+		go reader.renewRetention()
+	}
 	isSlow := time.Since(reader.advancedAt) > maxConsumeTime
 	if reader.isEvictable && isSlow && slices.ContainsFunc(reader.windows, (*window).isContended) {
 		reader.discardWindows()
@@ -299,4 +309,21 @@ func (reader *Reader) evictIfSlow() {
 		reader.readAhead = 0
 	}
 	reader.timer.Reset(evictionInterval)
+}
+
+// renewRetention keeps the version readable after an overwrite or a deletion, until the reader's context ends.
+func (reader *Reader) renewRetention() {
+	// The values of the reader's context belong to a request, which can end during a call.
+	ctx, cancel := context.WithCancel(admission.WithOperation(context.Background()))
+	defer cancel()
+	context.AfterFunc(reader.ctx, cancel)
+	admission.MarkAdmitted(ctx)
+	request := &metadatapb.GetObjectRequest{
+		BucketId: reader.target.bucketID, Key: reader.target.key, VersionId: reader.versionID, Version: reader.version,
+		Offset: math.MaxInt64, RenewsRetention: true, // An offset beyond the end needs no orders.
+	}
+	poll.RunAtEachTick(ctx, objectlimit.RetentionRenewalInterval, func() {
+		// The next tick repeats a failed call, and Read reports a version that is gone.
+		_, _ = callShard(router.MarkContinuation(ctx), reader.client, reader.target.shard, metadatapb.MetadataClient.GetObject, request)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 // overwrittenDownload is a gateway's reader of a version that was overwritten after its first window.
@@ -88,4 +90,36 @@ func TestGatewayKeepsTheWindowOfAnUnretainedVersion(t *testing.T) {
 		}
 		testcheck.RequireNoError(t, download.compareContent())
 	})
+}
+
+func TestOnlyAGatewayRenewsTheRetentionWhileItsReaderIsOpen(t *testing.T) {
+	const intervalCount = 3
+	for _, certificate := range []*tls.Certificate{nil, {}} {
+		runInVirtualTime(t, 40, func(t *testing.T, cluster *fakeCluster) {
+			client := cluster.newClient(t)
+			client.shared.options.Certificate = certificate
+			putContent(t, client, "key", makeContent(2*objectlimit.MaxUnretainedSize))
+			var renewalCount atomic.Int32
+			cluster.runLocked(func() {
+				cluster.admitRequest = func(request any) error {
+					if lookup, isLookup := request.(*pb.GetObjectRequest); isLookup && lookup.GetRenewsRetention() && lookup.GetVersion() != nil {
+						renewalCount.Add(1)
+					}
+					return nil
+				}
+			})
+			reader, err := client.Get(t.Context(), testBucket, "key", GetOptions{})
+			testcheck.RequireNoError(t, err)
+			time.Sleep(intervalCount*objectlimit.RetentionRenewalInterval + objectlimit.RetentionRenewalInterval/2)
+			testcheck.RequireNoError(t, reader.Close())
+			time.Sleep(2 * objectlimit.RetentionRenewalInterval)
+			expectedCount := int32(intervalCount)
+			if certificate == nil {
+				expectedCount = 0
+			}
+			if count := renewalCount.Load(); count != expectedCount {
+				t.Errorf("the reader made %d renewals, expected %d", count, expectedCount)
+			}
+		})
+	}
 }

@@ -1608,8 +1608,10 @@ type GetObjectRequest struct {
 	VersionId string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// If set, a delete marker is returned as the object. Otherwise it gives OBJECT_NOT_FOUND.
 	AcceptsDeleteMarker bool `protobuf:"varint,8,opt,name=accepts_delete_marker,json=acceptsDeleteMarker,proto3" json:"accepts_delete_marker,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, retained content stays retained for longer. Only the shard's leader answers.
+	RenewsRetention bool `protobuf:"varint,9,opt,name=renews_retention,json=renewsRetention,proto3" json:"renews_retention,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetObjectRequest) Reset() {
@@ -1687,6 +1689,13 @@ func (x *GetObjectRequest) GetVersionId() string {
 func (x *GetObjectRequest) GetAcceptsDeleteMarker() bool {
 	if x != nil {
 		return x.AcceptsDeleteMarker
+	}
+	return false
+}
+
+func (x *GetObjectRequest) GetRenewsRetention() bool {
+	if x != nil {
+		return x.RenewsRetention
 	}
 	return false
 }
@@ -4032,7 +4041,7 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x06orders\x18\a \x01(\v2\x1b.nimbara.metadata.v1.OrdersR\x06orders\x12'\n" +
 	"\x0fholder_statuses\x18\b \x01(\fR\x0eholderStatuses\x12\x1f\n" +
 	"\vis_retained\x18\t \x01(\bR\n" +
-	"isRetained\"\xed\x01\n" +
+	"isRetained\"\x98\x02\n" +
 	"\x10GetObjectRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -4042,7 +4051,8 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\fR\aversion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x122\n" +
-	"\x15accepts_delete_marker\x18\b \x01(\bR\x13acceptsDeleteMarkerJ\x04\b\x06\x10\a\"\xd6\x01\n" +
+	"\x15accepts_delete_marker\x18\b \x01(\bR\x13acceptsDeleteMarker\x12)\n" +
+	"\x10renews_retention\x18\t \x01(\bR\x0frenewsRetentionJ\x04\b\x06\x10\a\"\xd6\x01\n" +
 	"\x11GetObjectResponse\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.nimbara.metadata.v1.ObjectR\x06object\x126\n" +
 	"\asegment\x18\x02 \x01(\v2\x1c.nimbara.metadata.v1.SegmentR\asegment\x12%\n" +

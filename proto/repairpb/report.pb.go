@@ -35,9 +35,10 @@ type GetShardReportRequest struct {
 	MeasuredBucketIds []uint64 `protobuf:"varint,6,rep,packed,name=measured_bucket_ids,json=measuredBucketIds,proto3" json:"measured_bucket_ids,omitempty"`
 	// Any coordinator with a replica of the shard answers from the entries that it has applied, without a quorum.
 	// The report then has only shard, scan_time, stored_bytes, nodes and accounts.
-	ReadsLocalReplica bool `protobuf:"varint,7,opt,name=reads_local_replica,json=readsLocalReplica,proto3" json:"reads_local_replica,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	ReadsLocalReplica      bool `protobuf:"varint,7,opt,name=reads_local_replica,json=readsLocalReplica,proto3" json:"reads_local_replica,omitempty"`
+	IncludeRetainedHolders bool `protobuf:"varint,52,opt,name=include_retained_holders,json=includeRetainedHolders,proto3" json:"include_retained_holders,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetShardReportRequest) Reset() {
@@ -119,6 +120,13 @@ func (x *GetShardReportRequest) GetReadsLocalReplica() bool {
 	return false
 }
 
+func (x *GetShardReportRequest) GetIncludeRetainedHolders() bool {
+	if x != nil {
+		return x.IncludeRetainedHolders
+	}
+	return false
+}
+
 // ShardReport is the last complete scan of a shard and the live state of its repair queue.
 type ShardReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,6 +162,8 @@ type ShardReport struct {
 	Exits []*ExitBacklog `protobuf:"bytes,12,rep,name=exits,proto3" json:"exits,omitempty"`
 	// Exiting nodes that the snapshot names in no slot.
 	VacatedAliases []uint32 `protobuf:"varint,30,rep,packed,name=vacated_aliases,json=vacatedAliases,proto3" json:"vacated_aliases,omitempty"`
+	// With include_retained_holders, the exiting nodes without which a download of a destroyed version could fail.
+	RetainedHolderAliases []uint32 `protobuf:"varint,52,rep,packed,name=retained_holder_aliases,json=retainedHolderAliases,proto3" json:"retained_holder_aliases,omitempty"`
 	// Present if include_nodes is set.
 	Nodes *NodeUsage `protobuf:"bytes,13,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// Present if include_accounts is set.
@@ -314,6 +324,13 @@ func (x *ShardReport) GetExits() []*ExitBacklog {
 func (x *ShardReport) GetVacatedAliases() []uint32 {
 	if x != nil {
 		return x.VacatedAliases
+	}
+	return nil
+}
+
+func (x *ShardReport) GetRetainedHolderAliases() []uint32 {
+	if x != nil {
+		return x.RetainedHolderAliases
 	}
 	return nil
 }
@@ -627,7 +644,7 @@ var File_repairpb_report_proto protoreflect.FileDescriptor
 
 const file_repairpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x15repairpb/report.proto\x12\x11nimbara.repair.v1\"\x91\x02\n" +
+	"\x15repairpb/report.proto\x12\x11nimbara.repair.v1\"\xcb\x02\n" +
 	"\x15GetShardReportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1c\n" +
@@ -636,7 +653,8 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\rinclude_nodes\x18\x04 \x01(\bR\fincludeNodes\x12)\n" +
 	"\x10include_accounts\x18\x05 \x01(\bR\x0fincludeAccounts\x12.\n" +
 	"\x13measured_bucket_ids\x18\x06 \x03(\x04R\x11measuredBucketIds\x12.\n" +
-	"\x13reads_local_replica\x18\a \x01(\bR\x11readsLocalReplica\"\xdc\x06\n" +
+	"\x13reads_local_replica\x18\a \x01(\bR\x11readsLocalReplica\x128\n" +
+	"\x18include_retained_holders\x184 \x01(\bR\x16includeRetainedHolders\"\x94\a\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tscan_time\x18\x02 \x01(\x03R\bscanTime\x12\x1f\n" +
@@ -657,7 +675,8 @@ const file_repairpb_report_proto_rawDesc = "" +
 	"\x14are_injuries_current\x18( \x01(\bR\x12areInjuriesCurrent\x127\n" +
 	"\x06repair\x18\v \x01(\v2\x1f.nimbara.repair.v1.RepairStatusR\x06repair\x124\n" +
 	"\x05exits\x18\f \x03(\v2\x1e.nimbara.repair.v1.ExitBacklogR\x05exits\x12'\n" +
-	"\x0fvacated_aliases\x18\x1e \x03(\rR\x0evacatedAliases\x122\n" +
+	"\x0fvacated_aliases\x18\x1e \x03(\rR\x0evacatedAliases\x126\n" +
+	"\x17retained_holder_aliases\x184 \x03(\rR\x15retainedHolderAliases\x122\n" +
 	"\x05nodes\x18\r \x01(\v2\x1c.nimbara.repair.v1.NodeUsageR\x05nodes\x12;\n" +
 	"\baccounts\x18\x0e \x01(\v2\x1f.nimbara.repair.v1.AccountUsageR\baccounts\"\xee\x01\n" +
 	"\fRepairStatus\x12\x16\n" +

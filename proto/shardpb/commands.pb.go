@@ -148,6 +148,7 @@ type Command struct {
 	//	*Command_RecordReconciliation
 	//	*Command_ConfigureBucket
 	//	*Command_RewrapKeys
+	//	*Command_RenewRetention
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -289,6 +290,15 @@ func (x *Command) GetRewrapKeys() *RewrapKeys {
 	return nil
 }
 
+func (x *Command) GetRenewRetention() *RenewRetention {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RenewRetention); ok {
+			return x.RenewRetention
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -337,6 +347,10 @@ type Command_RewrapKeys struct {
 	RewrapKeys *RewrapKeys `protobuf:"bytes,45,opt,name=rewrap_keys,json=rewrapKeys,proto3,oneof"`
 }
 
+type Command_RenewRetention struct {
+	RenewRetention *RenewRetention `protobuf:"bytes,52,opt,name=renew_retention,json=renewRetention,proto3,oneof"`
+}
+
 func (*Command_Mutation) isCommand_Command() {}
 
 func (*Command_ChangeSegments) isCommand_Command() {}
@@ -358,6 +372,8 @@ func (*Command_RecordReconciliation) isCommand_Command() {}
 func (*Command_ConfigureBucket) isCommand_Command() {}
 
 func (*Command_RewrapKeys) isCommand_Command() {}
+
+func (*Command_RenewRetention) isCommand_Command() {}
 
 // Mutation is a customer's write. It takes effect at most once per id.
 type Mutation struct {
@@ -1768,6 +1784,59 @@ func (x *AbortStream) GetStreamId() []byte {
 	return nil
 }
 
+// RenewRetention states that a download of a destroyed version is in progress.
+type RenewRetention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Version       []byte                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRetention) Reset() {
+	*x = RenewRetention{}
+	mi := &file_shardpb_commands_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRetention) ProtoMessage() {}
+
+func (x *RenewRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_shardpb_commands_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRetention.ProtoReflect.Descriptor instead.
+func (*RenewRetention) Descriptor() ([]byte, []int) {
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RenewRetention) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *RenewRetention) GetVersion() []byte {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // Sweep runs the timers that are due.
 type Sweep struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1786,7 +1855,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_shardpb_commands_proto_msgTypes[18]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1867,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[18]
+	mi := &file_shardpb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1880,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sweep) GetRowLimit() uint32 {
@@ -1859,7 +1928,7 @@ type AdoptPieces struct {
 
 func (x *AdoptPieces) Reset() {
 	*x = AdoptPieces{}
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1940,7 @@ func (x *AdoptPieces) String() string {
 func (*AdoptPieces) ProtoMessage() {}
 
 func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[19]
+	mi := &file_shardpb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1953,7 @@ func (x *AdoptPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPieces.ProtoReflect.Descriptor instead.
 func (*AdoptPieces) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{19}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdoptPieces) GetAdoptions() []*Adoption {
@@ -1910,7 +1979,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1991,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[20]
+	mi := &file_shardpb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2004,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{20}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Adoption) GetSegmentId() []byte {
@@ -1995,7 +2064,7 @@ type RemoveBucket struct {
 
 func (x *RemoveBucket) Reset() {
 	*x = RemoveBucket{}
-	mi := &file_shardpb_commands_proto_msgTypes[21]
+	mi := &file_shardpb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2076,7 @@ func (x *RemoveBucket) String() string {
 func (*RemoveBucket) ProtoMessage() {}
 
 func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[21]
+	mi := &file_shardpb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2089,7 @@ func (x *RemoveBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveBucket.ProtoReflect.Descriptor instead.
 func (*RemoveBucket) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{21}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveBucket) GetBucketId() uint64 {
@@ -2055,7 +2124,7 @@ type RecordReconciliation struct {
 
 func (x *RecordReconciliation) Reset() {
 	*x = RecordReconciliation{}
-	mi := &file_shardpb_commands_proto_msgTypes[22]
+	mi := &file_shardpb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2136,7 @@ func (x *RecordReconciliation) String() string {
 func (*RecordReconciliation) ProtoMessage() {}
 
 func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[22]
+	mi := &file_shardpb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2149,7 @@ func (x *RecordReconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordReconciliation.ProtoReflect.Descriptor instead.
 func (*RecordReconciliation) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{22}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecordReconciliation) GetIncarnation() uint64 {
@@ -2101,7 +2170,7 @@ type RewrapKeys struct {
 
 func (x *RewrapKeys) Reset() {
 	*x = RewrapKeys{}
-	mi := &file_shardpb_commands_proto_msgTypes[23]
+	mi := &file_shardpb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2182,7 @@ func (x *RewrapKeys) String() string {
 func (*RewrapKeys) ProtoMessage() {}
 
 func (x *RewrapKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[23]
+	mi := &file_shardpb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2195,7 @@ func (x *RewrapKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewrapKeys.ProtoReflect.Descriptor instead.
 func (*RewrapKeys) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{23}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RewrapKeys) GetGeneration() uint32 {
@@ -2154,7 +2223,7 @@ type RewrappedKey struct {
 
 func (x *RewrappedKey) Reset() {
 	*x = RewrappedKey{}
-	mi := &file_shardpb_commands_proto_msgTypes[24]
+	mi := &file_shardpb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2235,7 @@ func (x *RewrappedKey) String() string {
 func (*RewrappedKey) ProtoMessage() {}
 
 func (x *RewrappedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[24]
+	mi := &file_shardpb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2248,7 @@ func (x *RewrappedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewrappedKey.ProtoReflect.Descriptor instead.
 func (*RewrappedKey) Descriptor() ([]byte, []int) {
-	return file_shardpb_commands_proto_rawDescGZIP(), []int{24}
+	return file_shardpb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RewrappedKey) GetSegmentId() []byte {
@@ -2212,7 +2281,7 @@ type DeleteObjects_Target struct {
 
 func (x *DeleteObjects_Target) Reset() {
 	*x = DeleteObjects_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[25]
+	mi := &file_shardpb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2293,7 @@ func (x *DeleteObjects_Target) String() string {
 func (*DeleteObjects_Target) ProtoMessage() {}
 
 func (x *DeleteObjects_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[25]
+	mi := &file_shardpb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2368,7 @@ type ExpireVersions_Target struct {
 
 func (x *ExpireVersions_Target) Reset() {
 	*x = ExpireVersions_Target{}
-	mi := &file_shardpb_commands_proto_msgTypes[26]
+	mi := &file_shardpb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2380,7 @@ func (x *ExpireVersions_Target) String() string {
 func (*ExpireVersions_Target) ProtoMessage() {}
 
 func (x *ExpireVersions_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[26]
+	mi := &file_shardpb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2459,7 @@ type ChangeSegments_Segment struct {
 
 func (x *ChangeSegments_Segment) Reset() {
 	*x = ChangeSegments_Segment{}
-	mi := &file_shardpb_commands_proto_msgTypes[27]
+	mi := &file_shardpb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2471,7 @@ func (x *ChangeSegments_Segment) String() string {
 func (*ChangeSegments_Segment) ProtoMessage() {}
 
 func (x *ChangeSegments_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_shardpb_commands_proto_msgTypes[27]
+	mi := &file_shardpb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2519,7 @@ var File_shardpb_commands_proto protoreflect.FileDescriptor
 
 const file_shardpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/bucket.proto\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\x84\x06\n" +
+	"\x16shardpb/commands.proto\x12\x10nimbara.shard.v1\x1a\x17metadatapb/bucket.proto\x1a\x17metadatapb/object.proto\x1a\x12shardpb/rows.proto\"\xd1\x06\n" +
 	"\aCommand\x128\n" +
 	"\bmutation\x18\x01 \x01(\v2\x1a.nimbara.shard.v1.MutationH\x00R\bmutation\x12K\n" +
 	"\x0fchange_segments\x18\x02 \x01(\v2 .nimbara.shard.v1.ChangeSegmentsH\x00R\x0echangeSegments\x12?\n" +
@@ -2464,7 +2533,8 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\x15record_reconciliation\x18\x16 \x01(\v2&.nimbara.shard.v1.RecordReconciliationH\x00R\x14recordReconciliation\x12N\n" +
 	"\x10configure_bucket\x18\x1e \x01(\v2!.nimbara.shard.v1.ConfigureBucketH\x00R\x0fconfigureBucket\x12?\n" +
 	"\vrewrap_keys\x18- \x01(\v2\x1c.nimbara.shard.v1.RewrapKeysH\x00R\n" +
-	"rewrapKeysB\t\n" +
+	"rewrapKeys\x12K\n" +
+	"\x0frenew_retention\x184 \x01(\v2 .nimbara.shard.v1.RenewRetentionH\x00R\x0erenewRetentionB\t\n" +
 	"\acommand\"\x93\n" +
 	"\n" +
 	"\bMutation\x12\x0e\n" +
@@ -2631,7 +2701,10 @@ const file_shardpb_commands_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12N\n" +
 	"\rconfiguration\x18\x02 \x01(\v2(.nimbara.metadata.v1.BucketConfigurationR\rconfiguration\"*\n" +
 	"\vAbortStream\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"\xd6\x02\n" +
+	"\tstream_id\x18\x01 \x01(\fR\bstreamId\"G\n" +
+	"\x0eRenewRetention\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\fR\aversion\"\xd6\x02\n" +
 	"\x05Sweep\x12\x1b\n" +
 	"\trow_limit\x18\x01 \x01(\rR\browLimit\x12,\n" +
 	"\x12upload_grace_nanos\x18\x02 \x01(\x03R\x10uploadGraceNanos\x12,\n" +
@@ -2686,7 +2759,7 @@ func file_shardpb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_shardpb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_shardpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_shardpb_commands_proto_goTypes = []any{
 	(ExpireVersions_Action)(0),             // 0: nimbara.shard.v1.ExpireVersions.Action
 	(SetSeal_Action)(0),                    // 1: nimbara.shard.v1.SetSeal.Action
@@ -2708,25 +2781,26 @@ var file_shardpb_commands_proto_goTypes = []any{
 	(*SetSeal)(nil),                        // 17: nimbara.shard.v1.SetSeal
 	(*ConfigureBucket)(nil),                // 18: nimbara.shard.v1.ConfigureBucket
 	(*AbortStream)(nil),                    // 19: nimbara.shard.v1.AbortStream
-	(*Sweep)(nil),                          // 20: nimbara.shard.v1.Sweep
-	(*AdoptPieces)(nil),                    // 21: nimbara.shard.v1.AdoptPieces
-	(*Adoption)(nil),                       // 22: nimbara.shard.v1.Adoption
-	(*RemoveBucket)(nil),                   // 23: nimbara.shard.v1.RemoveBucket
-	(*RecordReconciliation)(nil),           // 24: nimbara.shard.v1.RecordReconciliation
-	(*RewrapKeys)(nil),                     // 25: nimbara.shard.v1.RewrapKeys
-	(*RewrappedKey)(nil),                   // 26: nimbara.shard.v1.RewrappedKey
-	(*DeleteObjects_Target)(nil),           // 27: nimbara.shard.v1.DeleteObjects.Target
-	(*ExpireVersions_Target)(nil),          // 28: nimbara.shard.v1.ExpireVersions.Target
-	(*ChangeSegments_Segment)(nil),         // 29: nimbara.shard.v1.ChangeSegments.Segment
-	nil,                                    // 30: nimbara.shard.v1.Sweep.BucketGraceNanosEntry
-	(*metadatapb.BucketConfiguration)(nil), // 31: nimbara.metadata.v1.BucketConfiguration
-	(*metadatapb.Checksum)(nil),            // 32: nimbara.metadata.v1.Checksum
-	(*metadatapb.Attributes)(nil),          // 33: nimbara.metadata.v1.Attributes
-	(*metadatapb.Conditions)(nil),          // 34: nimbara.metadata.v1.Conditions
-	(*metadatapb.SourceVersion)(nil),       // 35: nimbara.metadata.v1.SourceVersion
-	(*metadatapb.Lock)(nil),                // 36: nimbara.metadata.v1.Lock
-	(*metadatapb.CompletedPart)(nil),       // 37: nimbara.metadata.v1.CompletedPart
-	(*FleetRow)(nil),                       // 38: nimbara.shard.v1.FleetRow
+	(*RenewRetention)(nil),                 // 20: nimbara.shard.v1.RenewRetention
+	(*Sweep)(nil),                          // 21: nimbara.shard.v1.Sweep
+	(*AdoptPieces)(nil),                    // 22: nimbara.shard.v1.AdoptPieces
+	(*Adoption)(nil),                       // 23: nimbara.shard.v1.Adoption
+	(*RemoveBucket)(nil),                   // 24: nimbara.shard.v1.RemoveBucket
+	(*RecordReconciliation)(nil),           // 25: nimbara.shard.v1.RecordReconciliation
+	(*RewrapKeys)(nil),                     // 26: nimbara.shard.v1.RewrapKeys
+	(*RewrappedKey)(nil),                   // 27: nimbara.shard.v1.RewrappedKey
+	(*DeleteObjects_Target)(nil),           // 28: nimbara.shard.v1.DeleteObjects.Target
+	(*ExpireVersions_Target)(nil),          // 29: nimbara.shard.v1.ExpireVersions.Target
+	(*ChangeSegments_Segment)(nil),         // 30: nimbara.shard.v1.ChangeSegments.Segment
+	nil,                                    // 31: nimbara.shard.v1.Sweep.BucketGraceNanosEntry
+	(*metadatapb.BucketConfiguration)(nil), // 32: nimbara.metadata.v1.BucketConfiguration
+	(*metadatapb.Checksum)(nil),            // 33: nimbara.metadata.v1.Checksum
+	(*metadatapb.Attributes)(nil),          // 34: nimbara.metadata.v1.Attributes
+	(*metadatapb.Conditions)(nil),          // 35: nimbara.metadata.v1.Conditions
+	(*metadatapb.SourceVersion)(nil),       // 36: nimbara.metadata.v1.SourceVersion
+	(*metadatapb.Lock)(nil),                // 37: nimbara.metadata.v1.Lock
+	(*metadatapb.CompletedPart)(nil),       // 38: nimbara.metadata.v1.CompletedPart
+	(*FleetRow)(nil),                       // 39: nimbara.shard.v1.FleetRow
 }
 var file_shardpb_commands_proto_depIdxs = []int32{
 	3,  // 0: nimbara.shard.v1.Command.mutation:type_name -> nimbara.shard.v1.Mutation
@@ -2734,55 +2808,56 @@ var file_shardpb_commands_proto_depIdxs = []int32{
 	16, // 2: nimbara.shard.v1.Command.fleet_delta:type_name -> nimbara.shard.v1.FleetDelta
 	17, // 3: nimbara.shard.v1.Command.set_seal:type_name -> nimbara.shard.v1.SetSeal
 	19, // 4: nimbara.shard.v1.Command.abort_stream:type_name -> nimbara.shard.v1.AbortStream
-	20, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
-	21, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
-	23, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
-	24, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
+	21, // 5: nimbara.shard.v1.Command.sweep:type_name -> nimbara.shard.v1.Sweep
+	22, // 6: nimbara.shard.v1.Command.adopt_pieces:type_name -> nimbara.shard.v1.AdoptPieces
+	24, // 7: nimbara.shard.v1.Command.remove_bucket:type_name -> nimbara.shard.v1.RemoveBucket
+	25, // 8: nimbara.shard.v1.Command.record_reconciliation:type_name -> nimbara.shard.v1.RecordReconciliation
 	18, // 9: nimbara.shard.v1.Command.configure_bucket:type_name -> nimbara.shard.v1.ConfigureBucket
-	25, // 10: nimbara.shard.v1.Command.rewrap_keys:type_name -> nimbara.shard.v1.RewrapKeys
-	5,  // 11: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
-	6,  // 12: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
-	7,  // 13: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
-	10, // 14: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
-	11, // 15: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
-	12, // 16: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
-	13, // 17: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
-	14, // 18: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
-	8,  // 19: nimbara.shard.v1.Mutation.lock_object:type_name -> nimbara.shard.v1.LockObject
-	9,  // 20: nimbara.shard.v1.Mutation.expire_versions:type_name -> nimbara.shard.v1.ExpireVersions
-	31, // 21: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	4,  // 22: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
-	32, // 23: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	33, // 24: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	34, // 25: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	35, // 26: nimbara.shard.v1.CommitObject.source:type_name -> nimbara.metadata.v1.SourceVersion
-	27, // 27: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
-	36, // 28: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
-	28, // 29: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
-	33, // 30: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
-	34, // 31: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
-	32, // 32: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
-	33, // 33: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
-	32, // 34: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	4,  // 35: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
-	32, // 36: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
-	37, // 37: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
-	32, // 38: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
-	34, // 39: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
-	29, // 40: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
-	38, // 41: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
-	1,  // 42: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
-	31, // 43: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
-	30, // 44: nimbara.shard.v1.Sweep.bucket_grace_nanos:type_name -> nimbara.shard.v1.Sweep.BucketGraceNanosEntry
-	22, // 45: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
-	26, // 46: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
-	34, // 47: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
-	0,  // 48: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	26, // 10: nimbara.shard.v1.Command.rewrap_keys:type_name -> nimbara.shard.v1.RewrapKeys
+	20, // 11: nimbara.shard.v1.Command.renew_retention:type_name -> nimbara.shard.v1.RenewRetention
+	5,  // 12: nimbara.shard.v1.Mutation.commit_segment:type_name -> nimbara.shard.v1.CommitSegment
+	6,  // 13: nimbara.shard.v1.Mutation.commit_object:type_name -> nimbara.shard.v1.CommitObject
+	7,  // 14: nimbara.shard.v1.Mutation.delete_objects:type_name -> nimbara.shard.v1.DeleteObjects
+	10, // 15: nimbara.shard.v1.Mutation.update_object:type_name -> nimbara.shard.v1.UpdateObject
+	11, // 16: nimbara.shard.v1.Mutation.create_upload:type_name -> nimbara.shard.v1.CreateUpload
+	12, // 17: nimbara.shard.v1.Mutation.commit_part:type_name -> nimbara.shard.v1.CommitPart
+	13, // 18: nimbara.shard.v1.Mutation.complete_upload:type_name -> nimbara.shard.v1.CompleteUpload
+	14, // 19: nimbara.shard.v1.Mutation.abort_upload:type_name -> nimbara.shard.v1.AbortUpload
+	8,  // 20: nimbara.shard.v1.Mutation.lock_object:type_name -> nimbara.shard.v1.LockObject
+	9,  // 21: nimbara.shard.v1.Mutation.expire_versions:type_name -> nimbara.shard.v1.ExpireVersions
+	32, // 22: nimbara.shard.v1.Mutation.bucket_configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	4,  // 23: nimbara.shard.v1.CommitObject.content:type_name -> nimbara.shard.v1.NewContent
+	33, // 24: nimbara.shard.v1.CommitObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	34, // 25: nimbara.shard.v1.CommitObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	35, // 26: nimbara.shard.v1.CommitObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	36, // 27: nimbara.shard.v1.CommitObject.source:type_name -> nimbara.metadata.v1.SourceVersion
+	28, // 28: nimbara.shard.v1.DeleteObjects.targets:type_name -> nimbara.shard.v1.DeleteObjects.Target
+	37, // 29: nimbara.shard.v1.LockObject.lock:type_name -> nimbara.metadata.v1.Lock
+	29, // 30: nimbara.shard.v1.ExpireVersions.targets:type_name -> nimbara.shard.v1.ExpireVersions.Target
+	34, // 31: nimbara.shard.v1.UpdateObject.attributes:type_name -> nimbara.metadata.v1.Attributes
+	35, // 32: nimbara.shard.v1.UpdateObject.conditions:type_name -> nimbara.metadata.v1.Conditions
+	33, // 33: nimbara.shard.v1.UpdateObject.checksum:type_name -> nimbara.metadata.v1.Checksum
+	34, // 34: nimbara.shard.v1.CreateUpload.attributes:type_name -> nimbara.metadata.v1.Attributes
+	33, // 35: nimbara.shard.v1.CreateUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	4,  // 36: nimbara.shard.v1.CommitPart.content:type_name -> nimbara.shard.v1.NewContent
+	33, // 37: nimbara.shard.v1.CommitPart.checksum:type_name -> nimbara.metadata.v1.Checksum
+	38, // 38: nimbara.shard.v1.CompleteUpload.parts:type_name -> nimbara.metadata.v1.CompletedPart
+	33, // 39: nimbara.shard.v1.CompleteUpload.checksum:type_name -> nimbara.metadata.v1.Checksum
+	35, // 40: nimbara.shard.v1.CompleteUpload.conditions:type_name -> nimbara.metadata.v1.Conditions
+	30, // 41: nimbara.shard.v1.ChangeSegments.segments:type_name -> nimbara.shard.v1.ChangeSegments.Segment
+	39, // 42: nimbara.shard.v1.FleetDelta.fleet:type_name -> nimbara.shard.v1.FleetRow
+	1,  // 43: nimbara.shard.v1.SetSeal.action:type_name -> nimbara.shard.v1.SetSeal.Action
+	32, // 44: nimbara.shard.v1.ConfigureBucket.configuration:type_name -> nimbara.metadata.v1.BucketConfiguration
+	31, // 45: nimbara.shard.v1.Sweep.bucket_grace_nanos:type_name -> nimbara.shard.v1.Sweep.BucketGraceNanosEntry
+	23, // 46: nimbara.shard.v1.AdoptPieces.adoptions:type_name -> nimbara.shard.v1.Adoption
+	27, // 47: nimbara.shard.v1.RewrapKeys.keys:type_name -> nimbara.shard.v1.RewrappedKey
+	35, // 48: nimbara.shard.v1.DeleteObjects.Target.conditions:type_name -> nimbara.metadata.v1.Conditions
+	0,  // 49: nimbara.shard.v1.ExpireVersions.Target.action:type_name -> nimbara.shard.v1.ExpireVersions.Action
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_shardpb_commands_proto_init() }
@@ -2803,6 +2878,7 @@ func file_shardpb_commands_proto_init() {
 		(*Command_RecordReconciliation)(nil),
 		(*Command_ConfigureBucket)(nil),
 		(*Command_RewrapKeys)(nil),
+		(*Command_RenewRetention)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Mutation_CommitSegment)(nil),
@@ -2817,14 +2893,14 @@ func file_shardpb_commands_proto_init() {
 		(*Mutation_ExpireVersions)(nil),
 	}
 	file_shardpb_commands_proto_msgTypes[11].OneofWrappers = []any{}
-	file_shardpb_commands_proto_msgTypes[20].OneofWrappers = []any{}
+	file_shardpb_commands_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shardpb_commands_proto_rawDesc), len(file_shardpb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -498,8 +498,11 @@ type RetainedRow struct {
 	// are in the table of retained segments. Content without parts counts as one part.
 	MovedPartCount uint32 `protobuf:"varint,4,opt,name=moved_part_count,json=movedPartCount,proto3" json:"moved_part_count,omitempty"`
 	MovedOffset    uint64 `protobuf:"varint,5,opt,name=moved_offset,json=movedOffset,proto3" json:"moved_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Shard times of the version's destruction and of the last RenewRetention, from feature version 5.
+	RetainedAt    int64 `protobuf:"varint,6,opt,name=retained_at,json=retainedAt,proto3" json:"retained_at,omitempty"`
+	RenewedAt     int64 `protobuf:"varint,7,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainedRow) Reset() {
@@ -563,6 +566,20 @@ func (x *RetainedRow) GetMovedPartCount() uint32 {
 func (x *RetainedRow) GetMovedOffset() uint64 {
 	if x != nil {
 		return x.MovedOffset
+	}
+	return 0
+}
+
+func (x *RetainedRow) GetRetainedAt() int64 {
+	if x != nil {
+		return x.RetainedAt
+	}
+	return 0
+}
+
+func (x *RetainedRow) GetRenewedAt() int64 {
+	if x != nil {
+		return x.RenewedAt
 	}
 	return 0
 }
@@ -1516,14 +1533,18 @@ const file_shardpb_rows_proto_rawDesc = "" +
 	"\x0fArchiveIndexRow\x12'\n" +
 	"\x0fnewest_sequence\x18\x01 \x01(\x04R\x0enewestSequence\x12#\n" +
 	"\rnull_sequence\x18\x02 \x01(\x04R\fnullSequence\x12!\n" +
-	"\freordered_at\x18\x03 \x01(\x03R\vreorderedAt\"\xc5\x01\n" +
+	"\freordered_at\x18\x03 \x01(\x03R\vreorderedAt\"\x85\x02\n" +
 	"\vRetainedRow\x126\n" +
 	"\acontent\x18\x01 \x01(\v2\x1c.nimbara.shard.v1.ContentRefR\acontent\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x03 \x01(\rR\tpartCount\x12(\n" +
 	"\x10moved_part_count\x18\x04 \x01(\rR\x0emovedPartCount\x12!\n" +
-	"\fmoved_offset\x18\x05 \x01(\x04R\vmovedOffset\"f\n" +
+	"\fmoved_offset\x18\x05 \x01(\x04R\vmovedOffset\x12\x1f\n" +
+	"\vretained_at\x18\x06 \x01(\x03R\n" +
+	"retainedAt\x12\x1d\n" +
+	"\n" +
+	"renewed_at\x18\a \x01(\x03R\trenewedAt\"f\n" +
 	"\fTombstoneRow\x127\n" +
 	"\x18earliest_date_unix_nanos\x18\x01 \x01(\x03R\x15earliestDateUnixNanos\x12\x1d\n" +
 	"\n" +

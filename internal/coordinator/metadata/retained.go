@@ -1,8 +1,10 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
+	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
@@ -13,8 +15,9 @@ import (
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
-// The content of a destroyed version is retained for objectlimit.GetRetentionPeriod, so that the downloads in
-// progress finish. Its segment records move to tableRetainedSegment, which no scan reads: repair, audits, charges
+// The content of a destroyed version is retained for objectlimit.GetRetentionPeriod and while a gateway renews that,
+// so that the downloads in progress finish.
+// Its segment records move to tableRetainedSegment, which no scan reads: repair, audits, charges
 // and garbage collection treat them as deleted, and the nodes serve the pieces from their trash. Its part, stream
 // and extent rows stay in their tables. The shardpb.RetainedRow owns all of these rows.
 
@@ -28,9 +31,11 @@ func (apply *applier) releaseContent(bucket ids.BucketID, row *shardpb.ObjectRow
 	rowKey := makeRetainedKey(bucket, object.GetVersion())
 	expiresAt := apply.addTimeout(objectlimit.GetRetentionPeriod(object.GetSize()))
 	apply.store.Set(makeTimerKey(expiresAt, timerRetainedExpiry, rowKey), nil)
-	isDone, err := apply.retainSegments(rowKey, &shardpb.RetainedRow{
-		Content: row.GetContent(), Size: object.GetSize(), PartCount: object.GetPartCount(),
-	})
+	retained := &shardpb.RetainedRow{Content: row.GetContent(), Size: object.GetSize(), PartCount: object.GetPartCount()}
+	if apply.featureVersion >= feature.Version5 {
+		retained.RetainedAt = int64(apply.now)
+	}
+	isDone, err := apply.retainSegments(rowKey, retained)
 	if err == nil && !isDone {
 		apply.store.Set(makeTimerKey(apply.now, timerRetainSegments, rowKey), nil)
 	}
@@ -111,6 +116,49 @@ func (apply *applier) retainSegment(id ids.SegmentID) error {
 	}
 	apply.store.Set(makeRetainedSegmentKey(id), encoded)
 	return apply.trashSegment(id, encoded)
+}
+
+// renewRetention has no effect once the nodes are expected to have purged the pieces, so that no reader delays an
+// exit for longer.
+func (apply *applier) renewRetention(command *shardpb.RenewRetention) error {
+	rowKey := makeRetainedKey(ids.BucketID(command.GetBucketId()), command.GetVersion())
+	row, err := readRow[shardpb.RetainedRow](apply.store, rowKey)
+	if err != nil || row == nil {
+		return err
+	}
+	row.RetainedAt = cmp.Or(row.GetRetainedAt(), int64(apply.now)) // A row of feature version 4 lacks it.
+	if apply.now.Sub(clustertime.Time(row.GetRetainedAt())) > apply.trashLifetime {
+		return nil
+	}
+	row.RenewedAt = int64(apply.now)
+	return writeRow(apply.store, rowKey, row)
+}
+
+// expireRetained runs a timerRetainedExpiry. A renewal lasts for the shortest retention period.
+func (apply *applier) expireRetained(timer rawRow, rowKey []byte) error {
+	row, err := readRow[shardpb.RetainedRow](apply.store, rowKey)
+	if err != nil {
+		return err
+	}
+	if row.GetRenewedAt() != 0 && apply.postponeTimer(timer, row.GetRenewedAt()+int64(objectlimit.GetRetentionPeriod(0))) {
+		return nil
+	}
+	return apply.deleteRetained(rowKey)
+}
+
+// downloadTimeout is the time after a destruction or a renewal in which a download renews the retention, even if
+// one call fails.
+const downloadTimeout = 3 * objectlimit.RetentionRenewalInterval
+
+// ScanDownloadedSegments calls visit with each retained segment that a download may be reading at the time now of store.
+func ScanDownloadedSegments(store kv.Reader, now clustertime.Time, visit func(record.View) error) error {
+	return kv.ScanPrefix(store, []byte{tableRetained}, func(key, value []byte) error {
+		row, err := decodeRow[shardpb.RetainedRow](key, value)
+		if err != nil || now.Sub(clustertime.Time(max(row.GetRetainedAt(), row.GetRenewedAt()))) > downloadTimeout {
+			return err
+		}
+		return visitContentSegments(retainedReader{store}, row.GetContent(), visit)
+	})
 }
 
 // deleteRetained deletes the row with rowKey, if it exists, and its content.

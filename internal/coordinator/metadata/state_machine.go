@@ -188,6 +188,8 @@ func (apply *applier) applyCommand(encoded []byte) (*shardpb.Result, error) {
 		return &shardpb.Result{}, writeRow(apply.store, reconciliationKey, command.RecordReconciliation)
 	case *shardpb.Command_RewrapKeys:
 		return &shardpb.Result{}, apply.rewrapKeys(command.RewrapKeys)
+	case *shardpb.Command_RenewRetention:
+		return &shardpb.Result{}, apply.renewRetention(command.RenewRetention)
 	case *shardpb.Command_Sweep:
 		apply.sweep = command.Sweep
 		if err := apply.loadUploadGrace(time.Duration(command.Sweep.GetUploadGraceNanos())); err != nil {

@@ -122,7 +122,7 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 	case timerRetainSegments:
 		return apply.continueRetention(id)
 	case timerRetainedExpiry:
-		return true, apply.deleteRetained(id)
+		return true, apply.expireRetained(timer, id)
 	case timerStreamExpiry:
 		stream, err := readRow[shardpb.StreamRow](apply.store, makeIDKey(tableStream, id))
 		expiresAt := extendExpiry(stream.GetExpiresAt(), stream.GetActiveAt(), apply.sweep.GetStreamGraceNanos())

@@ -9,12 +9,14 @@ import (
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/controlapi"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
+	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // mayReadRetained admits only gateways, which read a destroyed version only to finish a response. They cannot report
@@ -46,9 +48,19 @@ func (server *Server) GetObject(
 	if err != nil {
 		return nil, err
 	}
-	return readGroup(ctx, scope.group, func(store kv.Reader) (*metadatapb.GetObjectResponse, error) {
-		return server.readObject(ctx, store, scope.bucket, request)
+	var object metadata.Object
+	response, err := readGroup(ctx, scope.group, func(store kv.Reader) (_ *metadatapb.GetObjectResponse, err error) {
+		if object, err = server.readVersionOrRetained(ctx, store, scope.bucket, request); err != nil {
+			return nil, err
+		}
+		return server.describeObject(ctx, object, request)
 	})
+	if err == nil && object.IsRetained && request.GetRenewsRetention() && scope.group.GetFeatureVersion() >= feature.Version5 {
+		_, err = metadata.Propose(ctx, scope.group, &shardpb.Command{Command: &shardpb.Command_RenewRetention{
+			RenewRetention: &shardpb.RenewRetention{BucketId: uint64(scope.bucket), Version: request.GetVersion()},
+		}})
+	}
+	return response, err
 }
 
 // readVersionOrRetained also reads retained content in a sealed shard, because the bucket's deletion may yet be refused.
@@ -69,13 +81,9 @@ func (server *Server) readVersionOrRetained(
 	return retained, retainedError
 }
 
-func (server *Server) readObject(
-	ctx context.Context, store kv.Reader, bucket ids.BucketID, request *metadatapb.GetObjectRequest,
-) (*metadatapb.GetObjectResponse, error) {
-	object, err := server.readVersionOrRetained(ctx, store, bucket, request)
-	if err != nil {
-		return nil, err
-	}
+func (server *Server) describeObject(
+	ctx context.Context, object metadata.Object, request *metadatapb.GetObjectRequest,
+) (_ *metadatapb.GetObjectResponse, err error) {
 	response := &metadatapb.GetObjectResponse{Object: object.Info}
 	size := object.Info.GetSize()
 	if request.GetPartNumber() != 0 {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
 	"github.com/nimbara/nimbara/internal/auth/pki"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
@@ -12,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
+	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
@@ -118,5 +121,37 @@ func TestRetainedSegmentNeedsAGatewayAndItsBucket(t *testing.T) {
 	retained.expectErrors(retained.gatewayContext, rpcerror.ErrPermissionDenied, rpcerror.ErrPermissionDenied)
 	retained.byVersion.BucketId = 2
 	retained.byID.BucketId = 2
+	retained.expectErrors(retained.gatewayContext, objecterror.ErrObjectChanged, objecterror.ErrSegmentNotFound)
+}
+
+func (retained *retainedFixture) renewRetention() {
+	request := proto.CloneOf(retained.byVersion)
+	request.RenewsRetention = true
+	_, err := retained.GetObject(retained.gatewayContext, request)
+	retained.expectError(err, nil)
+}
+
+func TestRenewalsProlongARetentionUntilThePiecesArePurged(t *testing.T) {
+	retained := newRetainedFixture(t)
+	values := retained.getView().Settings
+	trashLifetime := settings.GCInterval.Get(values) + settings.GCTrashRetention.Get(values)
+	renewalPeriod := objectlimit.GetRetentionPeriod(0)
+	for age := time.Duration(0); age <= trashLifetime; age += renewalPeriod {
+		retained.renewRetention()
+		retained.sweepAfter(renewalPeriod)
+	}
+	retained.expectSegment()
+	retained.renewRetention()
+	retained.sweepAfter(time.Second)
+	retained.expectErrors(retained.gatewayContext, objecterror.ErrObjectChanged, objecterror.ErrSegmentNotFound)
+}
+
+func TestRetentionEndsAfterItsLastRenewal(t *testing.T) {
+	retained := newRetainedFixture(t)
+	retained.sweepAfter(objectlimit.GetRetentionPeriod(retainedSize))
+	retained.renewRetention()
+	retained.sweepAfter(objectlimit.GetRetentionPeriod(0))
+	retained.expectSegment()
+	retained.sweepAfter(time.Second)
 	retained.expectErrors(retained.gatewayContext, objecterror.ErrObjectChanged, objecterror.ErrSegmentNotFound)
 }

@@ -2,12 +2,17 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/coordinator/checker"
 	"github.com/nimbara/nimbara/internal/coordinator/metadata"
+	"github.com/nimbara/nimbara/internal/model/fleet"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/record"
+	"github.com/nimbara/nimbara/internal/replication"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -60,6 +65,12 @@ func (service *Service) GetShardReport(
 			return nil, err
 		}
 	}
+	if request.IncludeRetainedHolders {
+		view, _ := service.config.Fleet.GetView()
+		if report.RetainedHolderAliases, err = listRetainedHolders(ctx, term.group, view.Nodes); err != nil {
+			return nil, err
+		}
+	}
 	report.Repair = &repairpb.RepairStatus{
 		Queued: uint64(queued.LeasedCount), Leased: uint64(queued.LeasedCount),
 		Deferred:         uint64(queued.DeferredCount) + summary.WaitingCount,
@@ -70,6 +81,37 @@ func (service *Service) GetShardReport(
 		report.Repair.QueuedBytes += uint64(load.ByteCount)
 	}
 	return report, nil
+}
+
+// listRetainedHolders returns the exiting holders of the retained segments that a download may be reading, and that
+// only those holders keep readable. No repair moves such pieces.
+func listRetainedHolders(ctx context.Context, group replication.Group, nodes *fleet.Table) ([]uint32, error) {
+	snapshot, err := group.OpenSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	neededAliases := map[uint32]bool{}
+	var holders record.Holders
+	err = metadata.ScanDownloadedSegments(snapshot, snapshot.Time(), func(segment record.View) error {
+		segment.ReadHolders(&holders)
+		var exitingAliases []ids.NodeAlias
+		stayingCount := 0
+		for _, alias := range holders.GetAliases() {
+			if facts := nodes.GetFacts(alias); facts.IsRetrievable() && ranking.IsExitInProgress(facts) {
+				exitingAliases = append(exitingAliases, alias)
+			} else if facts.IsRetrievable() {
+				stayingCount++
+			}
+		}
+		if stayingCount < ids.RequiredPieces && stayingCount+len(exitingAliases) >= ids.RequiredPieces {
+			for _, alias := range exitingAliases {
+				neededAliases[uint32(alias)] = true
+			}
+		}
+		return ctx.Err()
+	})
+	return slices.Sorted(maps.Keys(neededAliases)), err
 }
 
 func (service *Service) buildReplicaReport(

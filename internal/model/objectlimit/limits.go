@@ -55,6 +55,9 @@ func GetRetentionPeriod(size uint64) time.Duration {
 	return min(10*time.Minute+time.Duration(size>>10)*time.Second, 24*time.Hour)
 }
 
+// RetentionRenewalInterval is the period at which a gateway renews the retention of a version that it is reading.
+const RetentionRenewalInterval = time.Minute
+
 // ApplyTimeout is the replicated time from the issue of an apply deadline to its end, and
 // so the longest delay of an abandoned write. It exceeds the 1 s by which the time of an
 // idle group lags, plus the 3 s for which a burst waits at a coordinator.

@@ -30,8 +30,10 @@ const (
 // IsFollowerRead reports whether a follower can answer request. These write nothing, and need only the store of
 // a shard and the control replica.
 func IsFollowerRead(request any) bool {
-	switch request.(type) {
-	case *metadatapb.GetObjectRequest, *metadatapb.GetSegmentRequest, *metadatapb.HeadObjectRequest,
+	switch request := request.(type) {
+	case *metadatapb.GetObjectRequest:
+		return !request.GetRenewsRetention()
+	case *metadatapb.GetSegmentRequest, *metadatapb.HeadObjectRequest,
 		*metadatapb.ListObjectsRequest, *metadatapb.ListUploadsRequest:
 		return true
 	default:
