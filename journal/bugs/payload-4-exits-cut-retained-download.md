@@ -4,5 +4,11 @@
 
 **Cause.** No scan reads the [retained records](../retained-versions.md), so exits neither move their pieces nor wait for them.
 
-**Open.** No fix was built. A shard could withhold its statement that a node is vacated while a retained segment depends on exiting nodes. That needs a further scan, and
-delays such exits by up to a day. `TestExitsLeaveARetainedSegmentReadable` is expected to fail.
+**Fix.** Before it marks a node exited, the control leader asks each shard for the exiting holders of retained segments that have fewer than 29 pieces without them. It counts only versions that
+were destroyed or [renewed](K13-slow-download-outlasts-its-retention.md) within 3 minutes, since no others have a reader. Waiting for the whole retention would delay such exits by a day
+without any download. It needs feature version 5, and a gateway that renews.
+
+**Test.** `TestExitsLeaveADownloadedRetainedSegmentReadable` and `TestNodeExitsOnlyWhenNothingBlocksIt`. The first replaces an expected failure that required the wait in the list of vacated nodes.
+
+**Cost.** One scan of the retained rows for each exit, and one every 10 s while it waits; neither was measured. A download can delay such an exit until the pieces are purged. The
+exit's progress does not name that reason.

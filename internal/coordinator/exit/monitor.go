@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	checkInterval = time.Second
 	// checkTimeout bounds one check.
 	checkTimeout = 10 * time.Second
+	// downloadCheckInterval spaces the scans of the retained segments while an exit waits for a download.
+	downloadCheckInterval = 10 * time.Second
 )
 
 // Config holds the dependencies of a Monitor.
@@ -59,6 +62,9 @@ type Monitor struct {
 	progressLock      chan struct{}
 	progressReports   []*repairpb.ShardReport
 	progressFetchedAt time.Time
+	// retainedHolders has the ShardReport.RetainedHolderAliases that were requested at retainedFetchedAt. Only Run uses them.
+	retainedHolders   map[ids.NodeAlias]bool
+	retainedFetchedAt time.Time
 }
 
 // NewMonitor returns a Monitor that completes exits while Run is active.
@@ -155,9 +161,16 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 		if !node.mayHaveExited && (monitor.describeNodeBlocker(node.Alias, node.Facts) != "" || !monitor.config.AllowsExit(node.Alias)) {
 			continue
 		}
+		isAwaited, err := monitor.isAwaitedByDownload(ctx, node.Alias, fetchedAt)
+		if err != nil {
+			return err
+		}
+		if isAwaited {
+			continue
+		}
 		// An upload can add a slot after a scan from before the fence. The state machine rejects
 		// its epoch, and checks the node's facts again.
-		_, err := control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_MarkExited{
+		_, err = control.ProposeCore(ctx, group, &controlpb.Command{Operation: &controlpb.Command_MarkExited{
 			MarkExited: &controlpb.MarkExited{Alias: uint32(node.Alias), MinScanEpoch: minScanEpoch},
 		}})
 		switch delay := monitor.getRemainingDelay(node.Alias); {
@@ -171,6 +184,33 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 		}
 	}
 	return nil
+}
+
+// isAwaitedByDownload reports whether a download of a destroyed version may need alias, which no slot named in the reports
+// requested at vacatedAt. It returns false only by later reports, so it misses no segment that was retained meanwhile.
+func (monitor *Monitor) isAwaitedByDownload(ctx context.Context, alias ids.NodeAlias, vacatedAt time.Time) (bool, error) {
+	if monitor.retainedHolders[alias] && time.Since(monitor.retainedFetchedAt) < downloadCheckInterval {
+		return true, nil
+	}
+	if monitor.retainedFetchedAt.Before(vacatedAt) {
+		requestedAt := time.Now()
+		reports, err := monitor.config.FetchReports(ctx, &repairpb.GetShardReportRequest{IncludeRetainedHolders: true})
+		if err != nil {
+			return false, fmt.Errorf("list the holders of retained segments: %w", err)
+		}
+		holders := map[ids.NodeAlias]bool{}
+		for _, report := range reports {
+			for _, alias := range report.RetainedHolderAliases {
+				holders[ids.NodeAlias(alias)] = true
+			}
+		}
+		if len(holders) > 0 && !maps.Equal(holders, monitor.retainedHolders) {
+			monitor.config.Logger.Info("exits wait for downloads of deleted objects", "node_count", len(holders))
+		}
+		monitor.retainedHolders = holders
+		monitor.retainedFetchedAt = requestedAt
+	}
+	return monitor.retainedHolders[alias], nil
 }
 
 func (monitor *Monitor) getRemainingDelay(alias ids.NodeAlias) time.Duration {

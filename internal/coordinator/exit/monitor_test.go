@@ -85,13 +85,17 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			IsUnlisted: func(ids.NodeAlias) bool { return isUnlisted.Load() },
 			Groups:     groups, Fleet: state, Logger: slog.New(slog.DiscardHandler),
 			MayHaveExitedInLostEntries: state.MayHaveExitedInLostEntries, GetRemainingDelay: state.GetRemainingExitDelay,
-			FetchReports: func(context.Context, *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
+			FetchReports: func(_ context.Context, request *repairpb.GetShardReportRequest) ([]*repairpb.ShardReport, error) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if secondReport == nil {
 					return []*repairpb.ShardReport{clean, nil}, errors.New("shard 1 has no leader")
 				}
-				return []*repairpb.ShardReport{clean, proto.CloneOf(secondReport)}, nil
+				report := proto.CloneOf(secondReport)
+				if !request.IncludeRetainedHolders {
+					report.RetainedHolderAliases = nil
+				}
+				return []*repairpb.ShardReport{clean, report}, nil
 			},
 		})
 		go func() { _ = monitor.Run(t.Context()) }()
@@ -116,6 +120,9 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			{name: "a challenge is pending", report: clean, facts: fleet.Contained, expectedReason: "has a pending challenge"},
 			{name: "the node is suspended", report: clean, facts: fleet.Suspended, expectedReason: "suspended"},
 			{name: "a challenge is open without containment", report: clean, hasOpenChallenge: true, expectedReason: "audit of the node is not finished"},
+			{name: "a download needs the node", report: &repairpb.ShardReport{
+				FleetEpoch: fenceEpoch, VacatedAliases: clean.VacatedAliases, RetainedHolderAliases: clean.VacatedAliases,
+			}},
 			{name: "a scan says nothing of the node", report: &repairpb.ShardReport{FleetEpoch: fenceEpoch}},
 			{name: "the node is unlisted", report: clean, isUnlisted: true, expectedReason: "not reconciled"},
 			{name: "a scan precedes the listing", report: old},
