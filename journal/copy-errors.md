@@ -17,7 +17,7 @@ returned no error: v7.0.99 in all three copy calls that were run, and v7.4.1 in 
 | Send the status after 20 s | Copies that fail later | Chosen. It exceeds the 15 s of a coordinator call. minio-go waits for 60 s, and the AWS SDK for Java 30 s |
 | The same delay for every client | The AWS SDK for C++ has a default of 3 s in the sources that were read | Rejected. Requests with `Amz-Sdk-Invocation-Id` get 2 s; those SDKs read late errors |
 | Never send an early status | Long copies time out and are repeated | Not built |
-| Close the connection, or send malformed XML | The AWS SDKs lose the error code | Not built |
+| Close the connection, or send malformed XML | The AWS SDKs lose the error code | [Built later](bugs/K21-late-copy-error-looks-complete.md) for the other clients |
 | Add an invalid `LastModified` to the error | A client that reads neither the root element nor the date | Chosen. minio-go fails to parse it, and the AWS SDKs ignore it |
 
 A completion changes only metadata and never sends an early status, so it needed no change.

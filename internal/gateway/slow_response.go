@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/xml"
+	"errors"
 	"time"
 
 	"github.com/versity/versitygw/s3response"
@@ -22,6 +23,10 @@ const (
 	keepAliveInterval = time.Second
 )
 
+// errLateFailure closes the connection before the last chunk, so that a client that reads the body without
+// parsing it fails too.
+var errLateFailure = errors.New("the operation failed after its status")
+
 // slowResponse is the body of an operation that outlasts its handler. As in S3, the status
 // is 200, spaces keep the connection alive, and the document is the result or an error.
 type slowResponse struct {
@@ -29,6 +34,8 @@ type slowResponse struct {
 	// unsent has the bytes that the next Read returns.
 	unsent      bytes.Buffer
 	hasDocument bool
+	// isFromSDK is set if the client is known to look for an error in the body.
+	isFromSDK bool
 	// result and err are valid once finished is closed.
 	finished chan struct{}
 	result   any
@@ -57,6 +64,7 @@ func runWithKeepAlive[Result any](request *request, operation func() (Result, er
 		return result, request.convertError(response.err)
 	case <-time.After(request.getStatusDelay() - time.Since(request.startedAt)):
 		response.unsent.WriteString(xml.Header)
+		response.isFromSDK = request.getHeader(sdkHeader) != ""
 		request.slowResponse = response
 		var zero Result
 		return zero, nil
@@ -81,6 +89,9 @@ func (response *slowResponse) Read(destination []byte) (int, error) {
 				return 0, err
 			}
 		}
+	}
+	if response.hasDocument && response.unsent.Len() == 0 && response.err != nil && !response.isFromSDK {
+		return 0, errLateFailure
 	}
 	readCount, err := response.unsent.Read(destination)
 	response.request.entry.sentSize += int64(readCount)
