@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nimbara/nimbara/internal/base/bufferpool"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -150,5 +151,25 @@ func TestReturnOfOneShardProlongsNoUploadToAnother(t *testing.T) {
 			t.Errorf("the upload ended after %s, expected ErrUnavailable after %s; error: %v", duration, timeout, err)
 		}
 		testcheck.RequireNoError(t, returning.Wait())
+	})
+}
+
+func TestCanceledTicketRequestIsNoAnswerOfItsShard(t *testing.T) {
+	runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+		client := cluster.newClient(t)
+		timeout := client.shared.options.MetadataTimeout
+		client.shared.recordLateTicket(0, nil)
+		time.Sleep(timeout / 2)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		memory := &segmentMemory{staged: &stagedSegment{buffer: &bufferpool.Buffer{}}, pieces: &pieceReservation{}}
+		_, err := client.shared.repeatWithMemory(ctx, 0, memory, func(ctx context.Context) (*pb.BeginSegmentResponse, error) {
+			time.Sleep(timeout * 3 / 4)
+			cancel()
+			return callShard(ctx, client, 0, pb.MetadataClient.BeginSegment, &pb.BeginSegmentRequest{})
+		}, context.DeadlineExceeded)
+		if hasAnswered := client.shared.hasLateTicketWithin(0, timeout); hasAnswered || !errors.Is(err, context.Canceled) {
+			t.Errorf("the request ended with %v and counts as an answer: %t, expected context.Canceled and false", err, hasAnswered)
+		}
 	})
 }

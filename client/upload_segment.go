@@ -149,7 +149,8 @@ func (upload *upload) requestTicket(
 
 // recordLateTicket takes the result of a ticket request that has met an outage. A gateway has no slow link.
 func (shared *sharedState) recordLateTicket(shard ids.ShardID, err error) {
-	if shared.options.Certificate == nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrUnavailable) {
+	isUnanswered := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, ErrUnavailable)
+	if shared.options.Certificate == nil && !isUnanswered {
 		shared.lateTicketTimes.Store(shard, time.Now())
 	}
 }
