@@ -1,7 +1,8 @@
 # Abandoned writes
 
 **Decision.** Each write gets an *apply deadline*, 5 s ahead in its shard's time. The gateway then checks that its client's socket
-is open, and only then commits. Apply rejects a later entry. A renewal keeps the ticket and repeats the check.
+is open, and only then commits. Apply rejects a later entry. A renewal keeps the ticket and repeats the check. The leader also
+[refuses a write that a later one has overtaken](bugs/K15-abandoned-write-replaces-a-later-one.md).
 
 ## The problem
 
@@ -18,7 +19,7 @@ the same without any pause: every retry kept running, and the last one won.
 | Check the socket, then commit | A pause between the two leaves the ticket's 5 to 20 minutes. |
 | Short tickets | The ticket's deadline is in the receipts and in the stored result's key. A slow upload needs minutes, and a new ticket could apply a write twice. |
 | **A second deadline, then the check** | A pause before the check fails the check, and a pause after it fails the deadline. |
-| Also reject if the key changed after the check | It would close the last 5 s, but needs a tombstone per delete and retries on every contended key. Not built. |
+| Also reject if the key changed after the check | It would close the last 5 s, but needs a tombstone per delete and retries on every contended key. Built later without the tombstone, and with bounded retries. |
 
 ## Details
 
@@ -49,7 +50,7 @@ a connection whose receive window stays full.
 
 | Fault | The write can commit until |
 |---|---|
-| A paused gateway process | 5 s after the close |
+| A paused gateway process | 5 s after the close, or the next write of its key |
 | A partition between client and gateway | 25 s after it began |
 | A load balancer that hides the close | The request ends. The deployment guide requires one that forwards it |
 | A suspended machine, or a request that is itself delayed in the network | The request arrives or the machine resumes. A request that was not yet authenticated also needs a valid signature |

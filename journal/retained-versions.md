@@ -2,6 +2,7 @@
 
 **Decision.** From feature version 4, an overwrite or a deletion moves the segment records of the destroyed version to a table that no scan
 reads. A gateway's lookup by version falls back to it for 10 minutes plus 1 s per KiB, at most 24 hours. Single segments of up to 32 KiB are not retained.
+From feature version 5, a running download [renews the period](bugs/K13-slow-download-outlasts-its-retention.md).
 
 ## Problem
 
@@ -38,6 +39,6 @@ retained rows, which cut 9 of 12 downloads beside three clients that repeated th
 
 ## What remains
 
-A response that outlasts the period is cut, as is one whose bucket is deleted. Retained segments are not repaired, and nodes serve their pieces only
+A response whose bucket is deleted is cut. Retained segments are not repaired, and nodes serve their pieces only
 for `gc.trash_retention`. A client that resumes without `If-Match` after a network fault can join two versions, which no server can detect.
 The Go client gets `ErrObjectChanged`: it can report that error, and a customer must not read deleted data.

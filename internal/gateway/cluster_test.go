@@ -93,6 +93,8 @@ func TestGateway(t *testing.T) {
 				"SelfCopyChecksTheDateAtomically":       testSelfCopyChecksTheDateAtomically,
 				"SelfCopyWithAChecksumChangesTheDate":   testSelfCopyWithAChecksumChangesTheDate,
 				"SelfCopySurvivesAnOverwrite":           testSelfCopySurvivesAnOverwrite,
+				"DelayedRequestUndoesNoLaterWrite":      testDelayedRequestUndoesNoLaterWrite,
+				"ResumedDownloadKeepsItsVersion":        testResumedDownloadKeepsItsVersion,
 				"DotIsAValidKey":                        testDotIsAValidKey,
 				"MetadataCountsTowardTheQuota":          testMetadataCountsTowardTheQuota,
 				"VersionsCountTowardTheQuota":           testVersionsCountTowardTheQuota,

@@ -133,9 +133,7 @@ func testSyncDetectsAChangeDuringAPut(t *testing.T, f *fixture) {
 // expectUndetectedChange checks a limit of dates that docs/s3.md states.
 func expectUndetectedChange(t *testing.T, syncError error) {
 	t.Helper()
-	if !errors.Is(syncError, errChangeUndetected) {
-		t.Errorf("the comparison of dates returned %v, expected %v", syncError, errChangeUndetected)
-	}
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "requests-2", ExpectedError: errChangeUndetected}, func() error { return syncError })
 }
 
 func testSyncMissesAChangeDuringAnOverwrite(t *testing.T, f *fixture) {

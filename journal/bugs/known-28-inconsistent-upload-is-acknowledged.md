@@ -11,7 +11,8 @@ The same fault in a worker had a worse effect: one inconsistent result flagged a
 that result from two attempts.
 
 **Not covered.** A flip before the encoding gives a codeword of wrong bytes. A program that does not use this encoder can store inconsistent pieces of
-its own objects; finding that before the acknowledgement would mean reading every piece again.
+its own objects; finding that before the acknowledgement would mean reading every piece again. It would not help either: the same program can store a
+consistent codeword of bytes that do not decrypt, or of the wrong plaintext. The last equals a correct upload of other content in every message.
 
 **A worker with a persistent fault** still flagged sound segments, and nothing cleared the flag. A flagged segment that needs a rebuild is now a salvage attempt, so it
 gets at most a twentieth of the bandwidth while other work waits, after the unrecoverable segments of its shard. Its delay doubles from 32 s to 6 hours, and a further loss

@@ -9,3 +9,5 @@
 **Test.** `TestRetentionDateIsCheckedByTheClockOfTheCoordinators`.
 
 **Unchanged.** The `Date` header has the gateway's clock, because fasthttp lets no handler set it. An SDK that adopts it is refused and corrected by the next gateway.
+With `NoDefaultDate`, every setter still drops that name; only a parsed header, or an edit of the library's buffer through an iterator, would carry it. Neither was built. A gateway
+that is wrong by over 15 minutes is not ready, and a smaller error fails no signature. `TestWrongClockOfOneProcessChangesNoAnswer/GatewayIsBehind` has the expected failure.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -112,6 +113,19 @@ func TestWrongClockOfOneProcessChangesNoAnswer(t *testing.T) {
 		if !object.UploadDate.IsZero() && object.UploadDate.Before(startedAt.Add(-time.Second)) {
 			t.Errorf("the object has the date %s, expected %s or later", object.UploadDate, startedAt)
 		}
+		bug := testcheck.KnownBug{Name: "linear-1", ExpectedError: errors.New("the Date header has the gateway's clock")}
+		testcheck.ExpectFailure(t, bug, func() error {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, "http://"+gateway.Address, nil)
+			testcheck.RequireNoError(t, err)
+			response, err := http.DefaultClient.Do(request)
+			testcheck.RequireNoError(t, err)
+			defer response.Body.Close()
+			date, err := http.ParseTime(response.Header.Get("Date"))
+			if err == nil && date.Before(startedAt.Add(-time.Minute)) {
+				return bug.ExpectedError
+			}
+			return err
+		})
 	})
 
 	t.Run("CoordinatorJumpsAhead", func(t *testing.T) {
