@@ -94,44 +94,44 @@ func TestRenewedWriteIsNotAppliedTwice(t *testing.T) {
 	f.expectError(err, objecterror.ErrObjectNotFound)
 }
 
-func (f *fixture) beginWrite(key string) *pb.BeginMutationResponse {
-	begun, err := f.BeginMutation(f.t.Context(), &pb.BeginMutationRequest{BucketId: 1, Keys: []string{key}})
+func (f *fixture) beginWrite() *pb.BeginMutationResponse {
+	begun, err := f.BeginMutation(f.t.Context(), &pb.BeginMutationRequest{BucketId: 1, Keys: []string{"key"}})
 	f.expectError(err, nil)
 	return begun
 }
 
-func (f *fixture) putEmptyObject(key string, begun *pb.BeginMutationResponse) error {
+func (f *fixture) putEmptyObject(begun *pb.BeginMutationResponse) error {
 	_, err := f.CommitObject(f.t.Context(), &pb.CommitObjectRequest{
-		BucketId: 1, Key: key, Content: &pb.Content{Ticket: begun.GetTicket()}, ApplyDeadline: begun.GetApplyDeadline(),
+		BucketId: 1, Key: "key", Content: &pb.Content{Ticket: begun.GetTicket()}, ApplyDeadline: begun.GetApplyDeadline(),
 	})
 	return err
 }
 
-func (f *fixture) deleteKey(key string, begun *pb.BeginMutationResponse) error {
+func (f *fixture) deleteKey(begun *pb.BeginMutationResponse) error {
 	_, err := f.DeleteObjects(f.t.Context(), &pb.DeleteObjectsRequest{
-		BucketId: 1, Objects: []*pb.ObjectToDelete{{Key: key}}, Ticket: begun.GetTicket(), ApplyDeadline: begun.GetApplyDeadline(),
+		BucketId: 1, Objects: []*pb.ObjectToDelete{{Key: "key"}}, Ticket: begun.GetTicket(), ApplyDeadline: begun.GetApplyDeadline(),
 	})
 	return err
 }
 
 func TestAbandonedWriteDoesNotUndoALaterOne(t *testing.T) {
-	writes := map[string]func(*fixture, string, *pb.BeginMutationResponse) error{
+	writes := map[string]func(*fixture, *pb.BeginMutationResponse) error{
 		"put": (*fixture).putEmptyObject, "delete": (*fixture).deleteKey,
 	}
 	for abandonedName, commitAbandoned := range writes {
 		for laterName, commitLater := range writes {
 			t.Run(abandonedName+" after "+laterName, func(t *testing.T) {
 				f := newFixture(t, 140)
-				abandoned := f.beginWrite("key")
-				f.expectError(commitLater(f, "key", f.beginWrite("key")), nil)
-				f.expectError(commitAbandoned(f, "key", abandoned), objecterror.ErrApplyDeadlineExceeded)
+				abandoned := f.beginWrite()
+				f.expectError(commitLater(f, f.beginWrite()), nil)
+				f.expectError(commitAbandoned(f, abandoned), objecterror.ErrApplyDeadlineExceeded)
 				_, err := f.HeadObject(t.Context(), &pb.HeadObjectRequest{BucketId: 1, Key: "key"})
 				if exists := err == nil; exists != (laterName == "put") {
 					t.Errorf("HeadObject returned %v, expected the result of the %s", err, laterName)
 				}
 
-				abandoned.ApplyDeadline = f.beginWrite("key").GetApplyDeadline()
-				f.expectError(commitAbandoned(f, "key", abandoned), nil)
+				abandoned.ApplyDeadline = f.beginWrite().GetApplyDeadline()
+				f.expectError(commitAbandoned(f, abandoned), nil)
 			})
 		}
 	}
@@ -148,9 +148,9 @@ func TestPartConflictsOnlyWithItsOwnNumber(t *testing.T) {
 		})
 		return err
 	}
-	put, firstPart, secondPart := f.beginWrite("key"), f.beginWrite("key"), f.beginWrite("key")
-	f.expectError(commitPart(2, f.beginWrite("key")), nil)
+	put, firstPart, secondPart := f.beginWrite(), f.beginWrite(), f.beginWrite()
+	f.expectError(commitPart(2, f.beginWrite()), nil)
 	f.expectError(commitPart(2, secondPart), objecterror.ErrApplyDeadlineExceeded)
 	f.expectError(commitPart(1, firstPart), nil)
-	f.expectError(f.putEmptyObject("key", put), nil)
+	f.expectError(f.putEmptyObject(put), nil)
 }
