@@ -34,7 +34,7 @@ func testResumedDownloadKeepsItsVersion(t *testing.T, f *fixture) {
 	f.put(t, "object", []byte("old old"))
 	f.checkContent(t, "object", s3.GetObjectInput{}, []byte("old old"))
 	f.put(t, "object", []byte("new new"))
-	bug := testcheck.KnownBug{Name: "witness-2", ExpectedError: errors.New("the rest is that of the new version")}
+	bug := testcheck.KnownBug{Name: "K13", ExpectedError: errors.New("the rest is that of the new version")}
 	testcheck.ExpectFailure(t, bug, func() error {
 		_, rest, err := f.tryGet(t, "object", s3.GetObjectInput{Range: new("bytes=4-")})
 		if string(rest) == "new" {
