@@ -61,15 +61,15 @@ roles share its timer. Each reporter runs one at a time, and none while it is co
 | 2,000 | 18; 42 min (195; 478) | 5; 8 min (5; 10) | 2.77 MB/s (1.18) |
 | 5,000 | 188; 440 min (149; 486) | 6; 10 min (5; 10) | 2.99 MB/s (2.92) |
 
-`nimbara-lab simulate --days 2 --sample 2000 --trials 200` finds the unread node that trickles after 43 minutes instead of 9.9 hours. The one that serves only retries takes 4 minutes
-instead of 3, and the other times are equal. On separate processes with intervals of 1 s, one slow node of 40 was unserving after 78 s, and without the fix not within 400 s (one run each).
+`nimbara-lab simulate --days 2 --sample 2000 --trials 200` finds the unread node that trickles after 43 minutes instead of 9.9 hours. The other times are
+equal [within their noise](shared-lines-3-challenges-of-one-subnet-collide.md#failing-nodes-of-one-subnet-delayed-each-others-verdicts). On separate processes with intervals of 1 s, one slow node of 40 was unserving after 78 s, and without the fix not within 400 s (one run each).
 
 From feature version 5, the checkpoint also has the sum of [first challenges](../shared-lines.md#first-challenges), which a new control leader used to reset.
 
 **Tests.** `TestUnreadNodeThatStallsOnlyWholePiecesLosesHealthInMinutes` and `TestCheckpointKeepsScoresAndRecurrencePenalties`.
 
-**Cost.** An unread node of a small fleet sends about 370 MB a day instead of 40. Six honest nodes of different subnets on a line of 110 kB/s got a verdict in 42 of 100 simulated
-trials instead of 36; five other lines had the same counts as before.
+**Cost.** An unread node of a small fleet sends about 370 MB a day instead of 40. Six honest nodes of different subnets on a line of 110 kB/s got a verdict in 456 of 1,000 simulated
+trials instead of 468.
 
 **What remains.** A whole piece from 20,000 nodes to both roles every 15 minutes would need about 100 MB/s, ten times `audit.bandwidth_limit`.
 `TestOneOfManyUnreadNodesThatStallsOnlyWholePiecesLosesHealthInMinutes` is the expected failure.

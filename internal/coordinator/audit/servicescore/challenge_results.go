@@ -30,6 +30,7 @@ func (tracker *Tracker) RecordChallenge(
 	state := tracker.getNode(node)
 	score := &state.scores[reporter.Role]
 	tracker.settleBudget(score, result)
+	tracker.recordSubnetResult(policy, node, reporter.Role, result, now)
 	score.challengedUntil = now
 	score.expectsNoBytes =
 		result.VerifiedBytes < max(1, score.unservedChallengeBytes)
@@ -108,6 +109,7 @@ func getRequiredBytes(unserved ChallengeResult) uint64 {
 func (score *roleScore) recordUnservedChallenge(result ChallengeResult) {
 	score.slow.isOnlyFailure = result.isSlow() && (score.slow.isOnlyFailure || !score.hasUnservedChallenge)
 	score.hasUnservedChallenge = true
+	score.hasUnservedRoundChallenge = score.hasUnservedRoundChallenge || score.isRoundChallenge
 	score.unservedChallengeBytes = max(score.unservedChallengeBytes, getRequiredBytes(result))
 	score.exemptUntil = 0
 	// awaitsSecondReporter has kept the challenge from the previous failing reporter.

@@ -136,7 +136,6 @@ func (tracker *Tracker) startChallenge(
 		score.chargedBytes = min(score.chargedBytes, rangeBytes)
 	} else {
 		tracker.postponeSpareChallenge(policy, node, now)
-		tracker.recordSubnetChallenge(node, role)
 	}
 	if challenge.IsExtended {
 		timeout = policy.GetExtendedTimeout()
@@ -145,6 +144,13 @@ func (tracker *Tracker) startChallenge(
 	score.challengedAt = now
 	// The result ends this wait. It runs out only if the reporter stops.
 	score.challengedUntil = now.Add(timeout + policy.GetTransferTime(uint64(score.chargedBytes)) + policy.Interval)
+	score.isRoundChallenge = tracker.subnets[node.Subnet].isInConcurrentRound(score, now)
+	if !score.isRoundChallenge {
+		score.slotTakenAt = now
+	}
+	if !challenge.IsExtended && !isRange {
+		tracker.recordSubnetChallenge(node, role, now)
+	}
 	if score.expectsNoBytes {
 		score.chargedBytes = schedule.ChallengeBytes
 	}
@@ -192,7 +198,7 @@ func (tracker *Tracker) listCandidates(
 			order = score.getChallengeOrder(state.hasCommonCause(node))
 		case now >= score.rangeChallengeAt && !score.needsFollowUp():
 			order = orderRange
-		case tracker.contendedSubnets[node.Subnet] && state.isSpareChallengeDue(reporter.Role, now):
+		case tracker.isSubnetContended(node) && state.isSpareChallengeDue(reporter.Role, now):
 			order = orderRoutine // As a spare challenge it would wait for as long as another node of the subnet fails.
 		case acceptsSpare && state.isSpareChallengeDue(reporter.Role, now):
 			order = orderSpare

@@ -133,6 +133,8 @@ type roleScore struct {
 	// servedStreak counts the intervals with hasLargeRead since the last failing one. While isRecovering, it
 	// counts every interval, so that a short challenge budget does not delay the recovery.
 	servedStreak int
+	// waitedIntervalCount counts the consecutive intervals that had no read, because a challenge was running or delayed.
+	waitedIntervalCount int
 	// refusedStreak counts the refused piece challenges since the last large read, up to refusalLimit.
 	refusedStreak int
 	// isolatedFailureCount counts the failing intervals of an unserving node since most nodes
@@ -160,6 +162,8 @@ type roleScore struct {
 	// challenge, or served reads of largeReadBytes.
 	hasLargeRead         bool
 	hasUnservedChallenge bool
+	// hasUnservedRoundChallenge implies hasUnservedChallenge.
+	hasUnservedRoundChallenge bool
 	// unservedExtendedWeight is 0 without an unserved extended challenge.
 	unservedExtendedWeight float64
 	// isConfirmed is set by a failure that the route of lastFailingReporter does not explain.
@@ -181,6 +185,9 @@ type roleScore struct {
 	challengedAt, challengedUntil clustertime.Time
 	chargedBytes                  float64
 	isRangeChallenge              bool
+	// isRoundChallenge is set if that challenge belongs to a concurrent round of the node's subnet. The last other one began at slotTakenAt.
+	isRoundChallenge bool
+	slotTakenAt      clustertime.Time
 }
 
 func (score *roleScore) addFailingReporter(name string) {
@@ -231,6 +238,8 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 		score.allReads.reads = Reads{UnservedCount: 1}
 		if score.slow.isOnlyFailure {
 			weight = slowChallengeWeight
+		} else if score.hasUnservedRoundChallenge {
+			weight = float64(min(1+score.waitedIntervalCount, maxRoundWeight))
 		}
 		score.servedStreak = 0
 		isFailing = true
@@ -242,6 +251,10 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	case conditions.isChallengeRunning:
 		// Small reads must not outweigh a piece challenge that takes long to fail.
 		score.allReads.reads = Reads{}
+	}
+	score.waitedIntervalCount++
+	if score.allReads.reads != (Reads{}) || !conditions.isChallengeRunning {
+		score.waitedIntervalCount = 0
 	}
 	if score.refusesPieces() {
 		score.baseline = 0
@@ -258,6 +271,7 @@ func (score *roleScore) closeInterval(conditions intervalConditions) (isFailing 
 	score.baseline = 0
 	score.hasLargeRead = false
 	score.hasUnservedChallenge = false
+	score.hasUnservedRoundChallenge = false
 	score.unservedExtendedWeight = 0
 	score.isConfirmed = false
 	score.includesCongestion = score.includesCongestion || score.failureCause == causeCongestion

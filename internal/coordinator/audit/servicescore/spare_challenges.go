@@ -31,7 +31,7 @@ func (tracker *Tracker) selectSpareCandidate(
 ) (selected []*fleet.Node) {
 	for _, node := range due {
 		isEarlier := selected == nil || tracker.nodes[node.Alias].spareChallengeAt < tracker.nodes[selected[0].Alias].spareChallengeAt
-		if isEarlier && !tracker.isSubnetBusy(policy, node, role, now) {
+		if isEarlier && tracker.subnets[node.Subnet].countFreeSlots(policy, role, now) > 0 {
 			selected = append(selected[:0], node)
 		}
 	}

@@ -1,6 +1,7 @@
 package servicescore
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,44 +10,129 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
-// The nodes of one subnet probably share a line. Once several of them have failed, their whole pieces are read one at a time.
-// That delays the verdicts on a cheater with many nodes in a subnet, but a subnet holds only one piece of each segment.
+// The nodes of one subnet probably share a line. Once several of them have failed, the subnet is contended, and gets only as
+// many whole pieces at once as its measured rate allows. If a challenge fails alone, collisions do not explain the failures, so
+// one concurrent round of challenges at the failing nodes follows. Cheaters then gain no time from their number, and a line
+// that returns from an outage suffers at most one such round (journal/bugs/shared-lines-3-challenges-of-one-subnet-collide.md).
 
-// maxLineNodeCount bounds that delay, and the recovery of a data centre's subnet from an outage.
-const maxLineNodeCount = 16
+const (
+	// maxLineNodeCount bounds the time for which a node of a contended subnet waits for its challenge.
+	maxLineNodeCount = 16
+	// An unserved challenge of a concurrent round also counts for the intervals that it has waited, up to maxRoundWeight in all.
+	maxRoundWeight = 3
+	// Few challenged pieces exceed largePieceFactor times their mean size.
+	largePieceFactor = 8
+)
 
-// subnetChallenge is the last challenge of a whole piece in a subnet.
+// subnetChallenge is a challenge of a whole piece.
 type subnetChallenge struct {
-	alias ids.NodeAlias
-	role  Role
+	alias     ids.NodeAlias
+	role      Role
+	startedAt clustertime.Time
+	// mayHaveCollided is set if more challenges than the limit have run during this one.
+	mayHaveCollided bool
 }
 
-// isSubnetBusy reports whether the last whole piece in the subnet of node delays one of role. The other role goes first.
-func (tracker *Tracker) isSubnetBusy(policy *Policy, node *fleet.Node, role Role, now clustertime.Time) bool {
-	last, found := tracker.subnetChallenges[node.Subnet]
+type subnetState struct {
+	// isContended is as of the end of the last interval.
+	isContended bool
+	running     []subnetChallenge
+	// The last result was one of lastRole, at lastResultAt.
+	lastRole     Role
+	lastResultAt clustertime.Time
+	// rateMultiple is the highest rate of a served challenge since the last unserved one, in multiples of the minimum rate.
+	rateMultiple int
+	// hasCollision is mayHaveCollided of the last unserved challenge.
+	hasCollision bool
+	// Before concurrentRoundUntil, the limit does not apply to nodes that have served no large read since a failure.
+	concurrentRoundUntil clustertime.Time
+}
+
+func (tracker *Tracker) isSubnetContended(node *fleet.Node) bool {
+	subnet := tracker.subnets[node.Subnet]
+	return subnet != nil && subnet.isContended
+}
+
+func (subnet *subnetState) getConcurrencyLimit() int { return max(1, subnet.rateMultiple) }
+
+// countFreeSlots returns the number of whole pieces that role may request now. The other role gets a single slot first.
+func (subnet *subnetState) countFreeSlots(policy *Policy, role Role, now clustertime.Time) int {
+	if subnet == nil {
+		return 1
+	}
+	if subnet.getConcurrencyLimit() == 1 && role == subnet.lastRole && now < subnet.lastResultAt.Add(policy.GetReportInterval()) {
+		return 0
+	}
+	return max(0, subnet.getConcurrencyLimit()-len(subnet.running))
+}
+
+// isInConcurrentRound reports whether a challenge at the node of score is exempt from the concurrency limit.
+func (subnet *subnetState) isInConcurrentRound(score *roleScore, now clustertime.Time) bool {
+	return subnet != nil && now < subnet.concurrentRoundUntil && (score.unservedChallengeBytes > 0 || score.isFailing())
+}
+
+// recordSubnetChallenge follows the start of a whole piece. It ignores a node whose subnet is unknown.
+func (tracker *Tracker) recordSubnetChallenge(node *fleet.Node, role Role, now clustertime.Time) {
+	if node.Subnet == 0 {
+		return
+	}
+	subnet := tracker.getSubnet(node.Subnet)
+	subnet.takeChallenge(node, role) // Its result was lost.
+	subnet.running = append(subnet.running, subnetChallenge{alias: node.Alias, role: role, startedAt: now})
+	if len(subnet.running) > subnet.getConcurrencyLimit() {
+		for index := range subnet.running {
+			subnet.running[index].mayHaveCollided = true
+		}
+	}
+}
+
+func (tracker *Tracker) getSubnet(id fleet.SubnetID) *subnetState {
+	if tracker.subnets[id] == nil {
+		tracker.subnets[id] = &subnetState{}
+	}
+	return tracker.subnets[id]
+}
+
+// takeChallenge removes the challenge of role at node from the running ones.
+func (subnet *subnetState) takeChallenge(node *fleet.Node, role Role) (challenge subnetChallenge, found bool) {
+	for index, running := range subnet.running {
+		if running.alias == node.Alias && running.role == role {
+			subnet.running = slices.Delete(subnet.running, index, index+1)
+			return running, true
+		}
+	}
+	return subnetChallenge{}, false
+}
+
+// recordSubnetResult ignores the result of a challenge that recordSubnetChallenge has not recorded.
+func (tracker *Tracker) recordSubnetResult(policy *Policy, node *fleet.Node, role Role, result ChallengeResult, now clustertime.Time) {
+	subnet := tracker.subnets[node.Subnet]
+	if subnet == nil {
+		return
+	}
+	ended, found := subnet.takeChallenge(node, role)
 	if !found {
-		return false
+		return
 	}
-	busyUntil := tracker.nodes[last.alias].scores[last.role].challengedUntil
-	if role == last.role {
-		busyUntil = busyUntil.Add(policy.GetReportInterval())
+	subnet.lastRole = role
+	subnet.lastResultAt = now
+	if result.VerifiedBytes == result.RequestedBytes {
+		// The duration includes the wait for a report, so the rate is a lower bound.
+		duration := max(now.Sub(ended.startedAt), policy.GetReportInterval())
+		subnet.rateMultiple = max(subnet.rateMultiple, int(policy.GetTransferTime(result.VerifiedBytes)/duration))
+		return
 	}
-	return now < busyUntil
+	subnet.rateMultiple = 0
+	subnet.hasCollision = ended.mayHaveCollided
+	if subnet.isContended && !ended.mayHaveCollided {
+		// Each reporter reports in this time, and roleScore.earliestChallengeAt allows no second challenge in it.
+		subnet.concurrentRoundUntil = now.Add(policy.Interval * 3 / 4)
+	}
 }
 
-// recordSubnetChallenge ignores a node whose subnet is unknown.
-func (tracker *Tracker) recordSubnetChallenge(node *fleet.Node, role Role) {
-	if node.Subnet != 0 {
-		tracker.subnetChallenges[node.Subnet] = subnetChallenge{alias: node.Alias, role: role}
-	}
-}
-
-// updateContendedSubnets finds the subnets in which several nodes are being tested after a failure.
+// updateContendedSubnets finds the subnets in which several nodes are being tested after a failure, or one after a collision.
+// It drops the idle others.
 func (tracker *Tracker) updateContendedSubnets(policy *Policy, nodes *fleet.Table, now clustertime.Time) {
-	maps.DeleteFunc(tracker.subnetChallenges, func(_ fleet.SubnetID, last subnetChallenge) bool {
-		return now >= tracker.nodes[last.alias].scores[last.role].challengedUntil.Add(policy.GetReportInterval())
-	})
-	clear(tracker.contendedSubnets)
 	hasFailed := func(score *roleScore) bool {
 		return score.unservedChallengeBytes > 0 || score.needsFollowUp() || score.firstChallenges.value > 0
 	}
@@ -58,41 +144,52 @@ func (tracker *Tracker) updateContendedSubnets(policy *Policy, nodes *fleet.Tabl
 	}
 	nodeCounts := map[fleet.SubnetID]int{}
 	for node := range nodes.AllNodes() {
-		if failedCounts[node.Subnet] > 1 && !node.Facts.IsFinal() {
+		failedCount := failedCounts[node.Subnet]
+		hasCollision := failedCount == 1 && tracker.subnets[node.Subnet] != nil && tracker.subnets[node.Subnet].hasCollision
+		if (failedCount > 1 || hasCollision) && !node.Facts.IsFinal() {
 			nodeCounts[node.Subnet]++
+			tracker.getSubnet(node.Subnet)
 		}
 	}
-	for subnet, nodeCount := range nodeCounts {
-		if nodeCount <= maxLineNodeCount {
-			tracker.contendedSubnets[subnet] = true
-		}
+	// This timeout applies if a result is lost. It must outlast a large piece, whose collision would otherwise go unnoticed.
+	largePieceBytes := min(largePieceFactor*uint64(tracker.meanPieceBytes), ids.MaxSegmentSize/ids.RequiredPieces)
+	timeout := policy.ResponseTimeout + policy.GetTransferTime(largePieceBytes) + policy.Interval
+	for id, subnet := range tracker.subnets {
+		subnet.isContended = nodeCounts[id] > 0 && nodeCounts[id] <= maxLineNodeCount
+		subnet.running = slices.DeleteFunc(subnet.running, func(running subnetChallenge) bool { return now.Sub(running.startedAt) >= timeout })
 	}
+	maps.DeleteFunc(tracker.subnets, func(_ fleet.SubnetID, subnet *subnetState) bool {
+		return !subnet.isContended && len(subnet.running) == 0 && now >= subnet.lastResultAt.Add(policy.GetReportInterval())
+	})
 }
 
-// removeContenders keeps, of the candidates in a contended subnet that is not busy, the one that has waited longest. It
-// takes the first challengeOrder of any of them. So no node withholds the challenges of another, whatever the budget.
+// removeContenders keeps, of the candidates in a contended subnet, those of a concurrent round, or else those that have waited longest
+// for its free slots. These take the first challengeOrder of any of them. So no node withholds the challenges of another, whatever the budget.
 func (tracker *Tracker) removeContenders(policy *Policy, role Role, candidates [][]*fleet.Node, now clustertime.Time) {
-	if len(tracker.contendedSubnets) == 0 {
-		return
+	getScore := func(node *fleet.Node) *roleScore { return &tracker.nodes[node.Alias].scores[role] }
+	isWaiting := func(node *fleet.Node) bool {
+		return tracker.isSubnetContended(node) && !tracker.subnets[node.Subnet].isInConcurrentRound(getScore(node), now)
 	}
-	getChallengeTime := func(node *fleet.Node) clustertime.Time { return tracker.nodes[node.Alias].scores[role].challengedAt }
-	selected := map[fleet.SubnetID]*fleet.Node{}
+	selected := map[fleet.SubnetID][]*fleet.Node{}
 	for _, node := range slices.Concat(candidates...) {
-		if !tracker.contendedSubnets[node.Subnet] || tracker.isSubnetBusy(policy, node, role, now) {
-			continue
+		if isWaiting(node) && now >= tracker.subnets[node.Subnet].concurrentRoundUntil {
+			selected[node.Subnet] = append(selected[node.Subnet], node)
 		}
-		if other := selected[node.Subnet]; other == nil || getChallengeTime(node) < getChallengeTime(other) {
-			selected[node.Subnet] = node
-		}
+	}
+	for id, nodes := range selected {
+		slices.SortStableFunc(nodes, func(left, right *fleet.Node) int {
+			return cmp.Compare(getScore(left).slotTakenAt, getScore(right).slotTakenAt)
+		})
+		selected[id] = nodes[:min(len(nodes), tracker.subnets[id].countFreeSlots(policy, role, now))]
 	}
 	for order, nodes := range candidates {
 		kept := nodes[:0]
 		for _, node := range nodes {
-			if !tracker.contendedSubnets[node.Subnet] {
+			if !isWaiting(node) {
 				kept = append(kept, node)
-			} else if replacement := selected[node.Subnet]; replacement != nil {
-				kept = append(kept, replacement)
-				delete(selected, node.Subnet)
+			} else if replacements := selected[node.Subnet]; len(replacements) > 0 {
+				kept = append(kept, replacements[0])
+				selected[node.Subnet] = replacements[1:]
 			}
 		}
 		candidates[order] = kept

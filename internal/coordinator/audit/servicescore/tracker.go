@@ -70,17 +70,16 @@ type Tracker struct {
 	// urgentLoadedUntil is the latest of any node.
 	urgentLoadedUntil clustertime.Time
 	// contenderCount is the number of nodes with isContender at the end of the last interval.
-	contenderCount   int
-	subnetChallenges map[fleet.SubnetID]subnetChallenge
-	// contendedSubnets is as of the end of the last interval.
-	contendedSubnets map[fleet.SubnetID]bool
+	contenderCount int
+	// subnets has those that are contended or have a recent challenge.
+	subnets map[fleet.SubnetID]*subnetState
 }
 
 // NewTracker returns a tracker that knows no reporter.
 func NewTracker(random *rand.Rand, now clustertime.Time) *Tracker {
 	return &Tracker{
 		random: random, creditedAt: now, meanPieceBytes: ids.MaxSegmentSize / ids.RequiredPieces,
-		subnetChallenges: map[fleet.SubnetID]subnetChallenge{}, contendedSubnets: map[fleet.SubnetID]bool{},
+		subnets: map[fleet.SubnetID]*subnetState{},
 	}
 }
 

@@ -147,7 +147,7 @@ func (tracker *Tracker) closeNodeInterval(node *fleet.Node, members Fleet, isMas
 		cause := score.failureCause
 		isFailing := score.closeInterval(intervalConditions{
 			reporterCount:      routedCounts[role],
-			isChallengeRunning: now < score.challengedUntil || tracker.contendedSubnets[node.Subnet] && score.needsFollowUp(),
+			isChallengeRunning: now < score.challengedUntil || tracker.isSubnetContended(node) && score.needsFollowUp(),
 			acceptsChallenges:  isComparable(node.Facts&^fleet.Unserving) && !members.IsPaused,
 		})
 		if isMassFailure || !score.isUnserving {

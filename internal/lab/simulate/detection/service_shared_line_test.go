@@ -334,6 +334,6 @@ func TestLargeSubnetsRecoverFromAnOutageInMinutes(t *testing.T) {
 	nodes.runFor(15*time.Minute, 50)
 	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= stalledCount })
 	endFault()
-	nodes.runFor(10*time.Minute, 0)
+	nodes.runFor(5*time.Minute+30*time.Second, 0)
 	nodes.requireUnserving(t, isNoNode)
 }
