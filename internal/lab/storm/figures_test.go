@@ -82,3 +82,14 @@ func TestReadTimeCountsNoLineBeyondThePiecesThatItHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestPeakRateOmitsTheBytesBeforeTheDetection(t *testing.T) {
+	const earlierBytes, bytesPerSecond = 1000, 10
+	line := timeline{{time: time.Unix(0, 0)}}
+	for second := range int64(20) {
+		line = append(line, observation{time: time.Unix(second+1, 0), transferBytes: uint64(earlierBytes + second*bytesPerSecond)})
+	}
+	if actual := line.getPeakBytesPerSecond(Window); actual != bytesPerSecond {
+		t.Errorf("getPeakBytesPerSecond returned %v, expected %d", actual, bytesPerSecond)
+	}
+}

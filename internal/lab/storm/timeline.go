@@ -45,7 +45,11 @@ func (line timeline) getLast() observation { return line[len(line)-1] }
 
 // getPeakBytesPerSecond returns the highest rate over the shortest intervals between
 // observations that last at least window, or the mean rate of a shorter timeline.
+// It omits the first observation if it can, which has the time of the detection but the counters from before the loss.
 func (line timeline) getPeakBytesPerSecond(window time.Duration) float64 {
+	if len(line) > 2 {
+		line = line[1:]
+	}
 	getRate := func(from, to observation) float64 {
 		return float64(to.transferBytes-from.transferBytes) / to.time.Sub(from.time).Seconds()
 	}
