@@ -146,7 +146,7 @@ The reference itself was too strong at first: it chose a segment when the receip
 
 ## Limits
 
-- A restart of the worker loses its pending pieces.
+- A restart of the worker loses its pending pieces, except those in [checkpoints](bugs/K6-restart-discards-rebuilt-pieces.md).
 - Frozen targets can fill the slow targets' memory until their calls time out. That takes 21 of them with the smallest budget and the largest segments, and 174 with the default.
 - The index of the pending pieces takes 1,792 bytes for a segment and 576 for a piece, and may fill 7/16 of the budget. With the default of 2 GiB that is 390,000 segments with one
   pending piece each, or 49,000 with 30. Beyond it, a job displaces the pieces of the healthiest segments, if those are healthier than its own. They lose only what no worker could
@@ -161,4 +161,4 @@ The reference itself was too strong at first: it chose a segment when the receip
 | A target is slow or fails | The worker sends the piece to another node. If none has room, the piece waits and other segments continue. It gives up such a piece once its segment has a health of 60 and needs no more work, or after 10 minutes without any target. For an unrecoverable segment that is 24 hours. |
 | More nodes fail, or new ones join | The worker adds their pieces to the repair. While it has free memory, it keeps the sources of slowly read and partly repaired segments for 10 minutes. |
 | The worker stores no piece of an urgent segment for 10 s, or of another injured one for a minute | An idle or much faster worker tries too, and takes the segment over if it stores a piece. Waiting for the bandwidth limit extends those times. |
-| The worker stops | Its segments return to the queue after 3 s, and its undelivered pieces are lost. |
+| The worker stops | Its segments return to the queue after 3 s, and its undelivered pieces are lost unless they have checkpoints. |

@@ -12,5 +12,5 @@ the remaining leases afterwards. Meanwhile it sends its pieces, but repeats fail
 
 **Cost.** A worker can send a piece whose slot another worker has replaced meanwhile. The shard rejects its receipt.
 
-**What remains.** A restart, a failed spool or a full index discards pieces. An index on disk would be a new format whose leases, orders and slots are stale after a
-restart. The loss of a segment then needs more failures than the guarantees cover.
+**What remains.** A failed spool or a full index discards pieces. [A restart](K6-restart-discards-rebuilt-pieces.md) has its own fix.
+The loss of a segment then needs more failures than the guarantees cover.

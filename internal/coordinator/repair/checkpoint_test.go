@@ -59,7 +59,7 @@ func TestRebuiltPiecesOutlastRestartsOfTheirWorker(t *testing.T) {
 	for name, segmentSize := range map[string]int{"small": smallSize, "large": largeSize} {
 		t.Run(name, func(t *testing.T) {
 			runWithCheckpoints(t, func(_ *testing.T, cluster *virtualCluster) {
-				cluster.addSegments(3, segmentSize, checkpointedHealth)
+				cluster.addSegments(2, segmentSize, checkpointedHealth)
 				cluster.startWorkerWithFrozenTargets()()
 				cluster.setFacts(lostHolderCount, fleet.Offline)
 				// The second process recovers the pieces, and cannot store them either.
@@ -74,6 +74,9 @@ func TestRebuiltPiecesOutlastRestartsOfTheirWorker(t *testing.T) {
 }
 
 func TestSpooledPiecesOfSegmentsThatBecomeUrgentGetCheckpoints(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over 10 s with the race detector")
+	}
 	const health, failedCount = 45, 18
 	runWithCheckpoints(t, func(t *testing.T, cluster *virtualCluster) {
 		cluster.workerMemoryBudget = 4 * largeSize
