@@ -50,6 +50,14 @@ The rates are the same, and any failed request still fails the test. A limit tak
 goroutines, so the worker's share of the rate varies from 0.020 to 0.037 cores, and the latter admits 5,250 reads. The worker kept to its rate, and the test was wrong. Its limit now follows from the
 rate that the scheduler has granted: about 4,000 to 6,600 reads. It passed 360 times. With the batch exempt, 23,000 to 43,000 pieces are read.
 
+Repeating every package with virtual time on an overloaded machine found three more such tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestReplicaWithoutALeaderReportsTheUsageOfItsLastLeader` | It asked a checker that had not started | It waits for the first scans |
+| `TestOutdatedScanRestartsAfterEachPartOfALossWithinTheSettlingDuration` | The time for which it held an observer counted as the scan's work, so the scan paused if the real processors were saturated | A scan's work is counted from its first row |
+| `TestSuspendedWorkerKeepsNoLeaseAndReadsNothing`, 2 of 160 runs | A canceled read counts as a whole piece, and only sometimes misses the last report. The bytes that the nodes send are no better: they finish a response | It requires that the segment is not rebuilt. That passed 300 times, and fails if the job continues |
+
 ## The wall time of the suite
 
 A model ran the real-process tests one by one, on 4 cores of a machine with a load average of 50 to 900.

@@ -234,7 +234,6 @@ func (term *term) scanShard(ctx context.Context, spareCores chan struct{}, mayRe
 	scan.Fleet = state.assessor.GetView()
 	tracker.setAssessor(state.assessor)
 
-	yielder := processlimit.NewYielder()
 	counter := newAggregator(scan, state.assessor, term.newSegmentRanker(state, tableScan))
 	var passes []Pass
 	for _, observer := range term.checker.config.Observers {
@@ -249,6 +248,7 @@ func (term *term) scanShard(ctx context.Context, spareCores chan struct{}, mayRe
 			pass.ObserveSegment(row.segment, row.holders.GetAliases())
 		}
 	})
+	yielder := processlimit.NewYielder()
 	rowCount := 0
 	err = metadata.ScanSegments(snapshot, func(segment record.View) error {
 		pipeline.addSegment(segment)

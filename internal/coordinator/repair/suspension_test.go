@@ -47,11 +47,15 @@ func TestSuspendedWorkerKeepsNoLeaseAndReadsNothing(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		cluster.areWorkersSuspended.Store(true)
 		time.Sleep(20 * time.Second)
-		sum := cluster.waitUntil("the totals are read", func(totals) bool { return true })
-		if sum.leased != 0 || sum.bytesRead >= largeSize {
-			t.Errorf("the totals are %+v, expected no lease and under %d bytes read", sum, largeSize)
+		if sum := cluster.waitUntil("the totals are read", func(totals) bool { return true }); sum.leased != 0 {
+			t.Errorf("the totals are %+v, expected no lease", sum)
 		}
+		// A worker that had continued its reads would now store the pieces of the large segment.
 		cluster.setBehavior(health+1, slowTargetNodeCount, piecetest.Honest)
+		time.Sleep(time.Minute)
+		if actual, err := cluster.verifySegment(cluster.uploads[1]); err != nil || actual != health {
+			t.Errorf("the large segment has health %d and error %v, expected %d", actual, err, health)
+		}
 		cluster.areWorkersSuspended.Store(false)
 		cluster.waitUntilRepaired()
 	})
