@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 
@@ -21,7 +22,7 @@ node that lacks many is disqualified. Pieces that the network does not list are 
 Every other copy of the directory becomes outdated.
 
 The node must be stopped. Without --yes the command only compares the directory with
-the network's records, which can take minutes.
+the network's records, which can take an hour in a large network.
 If pieces/store.manifest is damaged, remove it first.`
 
 func newAdoptCommand() *cobra.Command {
@@ -40,7 +41,7 @@ func newAdoptCommand() *cobra.Command {
 			if err != nil || isConfirmed {
 				return err
 			}
-			_, err = fmt.Fprintln(output, describeMissingPieces(command.Context(), adoption))
+			_, err = fmt.Fprintln(output, describeMissingPieces(command.Context(), adoption, command.ErrOrStderr()))
 			return cmp.Or(err, errors.New("nothing changed; repeat the command with --yes to adopt the directory"))
 		})
 		if err != nil {
@@ -55,11 +56,14 @@ func newAdoptCommand() *cobra.Command {
 	return command
 }
 
-func describeMissingPieces(ctx context.Context, adoption storagenode.Adoption) string {
-	result, err := adoption.ComparePieces(ctx)
+func describeMissingPieces(ctx context.Context, adoption storagenode.Adoption, progressOutput io.Writer) string {
+	result, err := adoption.ComparePieces(ctx, func(partial storagenode.PieceComparison) {
+		fmt.Fprintf(progressOutput, "Compared %d of %d shards so far.\n", partial.ComparedShardCount, partial.ShardCount)
+	})
 	switch {
-	case err != nil:
-		return fmt.Sprintf("The directory may lack listed pieces, whatever these totals are. Their comparison has failed: %v", err)
+	case err != nil && result.MissingPieceCount == 0:
+		return fmt.Sprintf("The directory may lack listed pieces, whatever these totals are. Their comparison has failed after %d shards: %v",
+			result.ComparedShardCount, err)
 	case result.MissingPieceCount == 0 && adoption.Damage != nil:
 		return fmt.Sprintf("A comparison with %d of %d shards has found no further loss.", result.ComparedShardCount, result.ShardCount)
 	case result.MissingPieceCount == 0:

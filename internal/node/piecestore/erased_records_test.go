@@ -2,6 +2,8 @@ package piecestore
 
 import (
 	"errors"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,4 +100,90 @@ func TestHungSectorOfASampledRecordDoesNotPreventTheStart(t *testing.T) {
 		}
 		requireStored(t, store, pieces[12:]...)
 	})
+}
+
+// newStoreWithErasedPieces erases one in erasedPeriod of the pieces in indexed logs.
+func newStoreWithErasedPieces(t *testing.T, options Options, pieces []Piece, erasedPeriod int) *memoryDirectory {
+	root := newMemoryDirectory()
+	store := openTestStore(t, root, options.Allocation)
+	putEachPiece(t, store, pieces...)
+	testcheck.RequireNoError(t, errors.Join(store.SaveManifest(1), store.Compact(t.Context())))
+	for index, piece := range pieces {
+		if stored := store.findEntry(piece.ID); index%erasedPeriod == 0 && store.logs[stored.location.log].indexFileSize > 0 {
+			file, offset := findRecord(store, piece.ID)
+			clear(file.content[offset:stored.getRange().end])
+		}
+	}
+	return root
+}
+
+func adoptDirectory(t *testing.T, root *memoryDirectory, options Options) *Store {
+	options.AcceptsLoss = true
+	store, err := openDirectory(root, options)
+	testcheck.RequireNoError(t, err)
+	if !errors.Is(store.GetAcceptedLoss(), ErrIncomplete) {
+		t.Fatalf("the accepted loss is %v, expected %v", store.GetAcceptedLoss(), ErrIncomplete)
+	}
+	testcheck.RequireNoError(t, store.SaveInventory())
+	return store
+}
+
+// fileWithUnreadableHeaders returns the result of readHeader for each read of a single header.
+type fileWithUnreadableHeaders struct {
+	File
+	readHeader func() error
+}
+
+func (file fileWithUnreadableHeaders) ReadAt(buffer []byte, offset int64) (int, error) {
+	if len(buffer) == headerSize {
+		return 0, file.readHeader()
+	}
+	return file.File.ReadAt(buffer, offset)
+}
+
+func TestUnreadSampleNeitherPassesAStoreNorEndsItsExemption(t *testing.T) {
+	for _, readDuration := range []time.Duration{0, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			options := Options{Allocation: 16 << 20}
+			root := newStoreWithErasedPieces(t, options, newPieces(200, 30_000), 3)
+			faultyOptions := options
+			faultyOptions.WrapFile = func(name string, opened File) File {
+				if !strings.HasSuffix(name, logSuffix) {
+					return opened
+				}
+				return fileWithUnreadableHeaders{opened, func() error {
+					time.Sleep(readDuration)
+					return syscall.EIO
+				}}
+			}
+			defer time.Sleep(readDuration) // The abandoned reads end.
+			if _, err := openDirectory(root, faultyOptions); !errors.Is(err, ErrUnreadable) {
+				t.Errorf("Open returned %v with reads that fail after %s, expected %v", err, readDuration, ErrUnreadable)
+			}
+			adoptDirectory(t, root, options)
+			for _, startOptions := range []Options{faultyOptions, options} {
+				store, err := openDirectory(root, startOptions)
+				testcheck.RequireNoError(t, err)
+				testcheck.RequireNoError(t, store.SaveInventory())
+			}
+		})
+	}
+}
+
+func TestExemptionOfAdoptedLogsOutlastsTheGrowthOfTheStore(t *testing.T) {
+	t.Parallel()
+	options := Options{Allocation: 64 << 20}
+	pieces := newPieces(2200, 10_000)
+	root := newStoreWithErasedPieces(t, options, pieces[:400], 25)
+	store := adoptDirectory(t, root, options)
+	testcheck.RequireNoError(t, errors.Join(store.Put(pieces[400:])...))
+	testcheck.RequireNoError(t, store.SaveInventory())
+
+	store = openTestStore(t, root, options.Allocation)
+	var added []ids.PieceID
+	for _, piece := range pieces[400:] {
+		added = append(added, piece.ID)
+	}
+	testcheck.RequireNoError(t, errors.Join(store.Purge(added), store.SaveInventory()))
+	openTestStore(t, root, options.Allocation)
 }

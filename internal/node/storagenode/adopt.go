@@ -28,13 +28,14 @@ type Adoption struct {
 	node *node
 }
 
-// Each comparison waits for a scan of its shard. Pieces are spread evenly, so a few shards represent a large cluster.
+// Each comparison waits for a scan of its shard.
 const (
 	// comparisonPollInterval keeps the calls of maxOpenComparisons shards within the coordinators' rate limit.
 	comparisonPollInterval = 4 * time.Second
-	// No further shard is awaited after minComparisonDuration, unless none has been compared.
+	// No further shard is awaited after minComparisonDuration if a piece is missing, or if a call fails after that long without progress.
 	minComparisonDuration = 30 * time.Second
-	maxComparisonDuration = 5 * time.Minute
+	// comparisonTimeout is the longest wait for the next shard.
+	comparisonTimeout = 5 * time.Minute
 )
 
 // PieceComparison has the listed pieces that a store lacks, whatever other pieces it has.
@@ -43,23 +44,38 @@ type PieceComparison struct {
 	MissingPieceCount, ComparedShardCount, ShardCount int
 }
 
-// ComparePieces compares the store with the records of some shards, piece by piece.
-func (adoption Adoption) ComparePieces(ctx context.Context) (PieceComparison, error) {
+// ComparePieces compares the store with the shards' records, piece by piece, until it has found a missing one or compared
+// every shard. It calls reportProgress while shards remain. With an error, the result covers the shards that it has compared.
+func (adoption Adoption) ComparePieces(ctx context.Context, reportProgress func(PieceComparison)) (PieceComparison, error) {
 	comparison := newStoreComparison(adoption.node)
-	var result PieceComparison
-	for startedAt := time.Now(); ; {
+	return awaitComparison(ctx, reportProgress, func(result *PieceComparison) error {
 		completedCount, err := comparison.runStep(ctx)
 		result.MissingPieceCount = comparison.missingCount
 		result.ComparedShardCount += completedCount
 		result.ShardCount = result.ComparedShardCount + len(comparison.remainingShards)
-		elapsed := time.Since(startedAt)
+		return err
+	})
+}
+
+func awaitComparison(
+	ctx context.Context, reportProgress func(PieceComparison), runStep func(*PieceComparison) error,
+) (result PieceComparison, err error) {
+	startedAt := time.Now()
+	progressedAt := startedAt
+	for {
+		previousCount := result.ComparedShardCount
+		err := runStep(&result)
+		if result.ComparedShardCount == result.ShardCount || result.MissingPieceCount > 0 && time.Since(startedAt) >= minComparisonDuration {
+			return result, nil
+		}
 		switch {
-		case len(comparison.remainingShards) == 0, result.ComparedShardCount > 0 && (err != nil || elapsed >= minComparisonDuration):
-			return result, nil //nolint:nilerr // The result states which part was compared before the error.
-		case err != nil:
+		case result.ComparedShardCount > previousCount:
+			progressedAt = time.Now()
+			reportProgress(result)
+		case err != nil && (result.ComparedShardCount == 0 || time.Since(progressedAt) >= minComparisonDuration):
 			return result, err
-		case elapsed >= maxComparisonDuration:
-			return result, fmt.Errorf("no shard was compared within %s; the network may have paused its audits", maxComparisonDuration)
+		case time.Since(progressedAt) >= comparisonTimeout:
+			return result, fmt.Errorf("no shard was compared for %s; the network may have paused its audits", comparisonTimeout)
 		}
 		if err := poll.SleepFor(ctx, comparisonPollInterval); err != nil {
 			return result, err

@@ -51,6 +51,8 @@ func addStoreRemedy(err error) error {
 	switch {
 	case errors.Is(err, piecestore.ErrIncomplete):
 		return fmt.Errorf(`%w; complete the copy, or see "nimbara-node adopt --help" if the files are lost`, err)
+	case errors.Is(err, piecestore.ErrUnreadable):
+		return fmt.Errorf(`%w; check the disk and start again, or see "nimbara-node adopt --help" if the files are lost`, err)
 	case errors.Is(err, piecestore.ErrUnidentified), errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf(`%w; mount the node's disk, or see "nimbara-node adopt --help" if it is lost`, err)
 	default:

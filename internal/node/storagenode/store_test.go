@@ -169,7 +169,7 @@ func TestAdoptionFindsAMissingPieceAlthoughTheTotalsAreEqual(t *testing.T) {
 	stop()
 	node.Network.AccessState(func(state *nodetest.State) { state.ListedPieces = []ids.PieceID{{Number: 7}} })
 	testcheck.RequireNoError(t, storagenode.AdoptStore(t.Context(), node.DataDirectory, func(adoption storagenode.Adoption) error {
-		actual, err := adoption.ComparePieces(t.Context())
+		actual, err := adoption.ComparePieces(t.Context(), func(storagenode.PieceComparison) {})
 		if expected := (storagenode.PieceComparison{MissingPieceCount: 1, ComparedShardCount: 1, ShardCount: 1}); actual != expected {
 			t.Errorf("the comparison is %+v, expected %+v", actual, expected)
 		}
