@@ -19,3 +19,14 @@ one went to that worker again. This is from reading: the test below gives the sa
 worker until it has made an attempt again.
 
 **Test.** `TestWorkerThatCannotDialAndLeasesFirstDoesNotTakeEveryChallenge`.
+
+## A worker in a restart loop
+
+A model that tested the product found it (core-1). A worker that was killed every 10 s leased the retries and never reported them, so the node stayed online with 32 pending challenges.
+
+**Fix.** A retry whose lease expires is a void attempt of its worker. Void attempts are forgotten after three retry periods. Otherwise a worker that had recovered never got another retry at a
+node with 32 open challenges, and an honest node that only this worker reached stayed contained.
+
+**Tests.** `TestWorkerInARestartLoopDoesNotPreventContainment` and `TestWorkerThatRecoversEndsTheContainmentOfANodeThatOnlyItReaches`.
+
+**Remaining,** by reading. A control leader forgets the unconfirmed timeouts of its predecessor, so none is confirmed while the leader changes every 45 s.

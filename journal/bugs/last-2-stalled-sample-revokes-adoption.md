@@ -2,6 +2,12 @@
 
 **Found by** a model that tested the product. With reads delayed by 25 s, a node ran from a partly erased store. After such a start of an adopted store, the next one was refused.
 
-**Cause.** `runHeaderChecks` reports no erased record after its timeout, and its caller takes that for a sample within the limit, which also ends the exemption of adopted logs.
+**Cause.** A timeout or a read error counted as an intact record. The exemption of adopted logs ended with any sample of the whole store that was within the limit, so also
+when the store had grown. It was then refused once the new pieces were deleted.
 
-**Open,** without a test. An untried fix keeps the exemption after an incomplete sample, and refuses the start if no sampled read has succeeded.
+**Fix.** An unread record is unknown. The start is refused if most of the sample is, and the limit applies to the rest. Adopted logs have their own sample, and stay exempt until at most 0.5% of it
+is erased or unread.
+
+**Tests.** `TestUnreadSampleNeitherPassesAStoreNorEndsItsExemption` and `TestExemptionOfAdoptedLogsOutlastsTheGrowthOfTheStore`. The script passes on separate processes.
+
+**Cost.** A disk that hangs for 20 s early in the sample ends that start. A store with exempt logs reads up to 4,096 more headers at each start.

@@ -8,3 +8,8 @@ A model that tested [the new comparison](piecestore-erased-indexed-log-runs.md) 
 sample is within the limit, instead of never.
 
 **Test.** `TestStoreWithErasedRecordsInIndexedLogsIsRefusedUntilAccepted`.
+
+## Only some shards were compared
+
+`adopt` stopped after 30 s, and then reported no missing piece for the shards that it had compared. It now continues until it has found a missing piece or compared every shard, and reports an
+incomplete comparison as a failure. `TestAdoptionPassesOnlyAfterEveryShard` has virtual shards; it was not run on a large cluster, where it waits for a scan of eight shards at a time.

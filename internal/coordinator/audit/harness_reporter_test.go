@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/auth/peerauth"
@@ -25,6 +26,8 @@ type testWorker struct {
 	refusesPieces func(ids.NodeAlias) bool
 	// cannotDial, if set, selects the nodes at which its attempts are void.
 	cannotDial func(ids.NodeAlias) bool
+	// crashesAtTimeouts is set if it is restarted before it can report a round with an unanswered challenge.
+	crashesAtTimeouts bool
 	// hasErrorStatus is set if the nodes of refusesPieces answer with an error, and not "busy".
 	hasErrorStatus bool
 	// droppedPieceSize, if set, is the size of the pieces for which subject answers it with an error.
@@ -76,6 +79,10 @@ func (h *harness) runWorkerTurn(worker *testWorker) {
 		if worker.cannotDial != nil && worker.cannotDial(ids.NodeAlias(alias)) {
 			report.Outcomes[index] = uint32(reputation.OutcomeVoid)
 		}
+	}
+	if worker.crashesAtTimeouts && slices.Contains(report.Outcomes, uint32(reputation.OutcomeUnanswered)) {
+		h.reportService(ctx, worker)
+		return
 	}
 	_, err = h.service.ReportRound(ctx, report)
 	testcheck.RequireNoError(h.t, err)

@@ -82,9 +82,9 @@ func (service *Service) ReportRound(
 	current.mutex.Lock()
 	for index, id := range request.ChallengeIds {
 		alias, outcome := ids.NodeAlias(request.Aliases[index]), reputation.Outcome(request.Outcomes[index])
-		current.workers.recordOutcome(worker, alias, outcome)
+		current.workers.recordOutcome(worker, alias, outcome, service.getTime(current))
 		if uint64(auditstate.GetRoundID(reputation.ChallengeID(id))) != request.RoundId {
-			delete(current.repeatExpiries, alias)
+			delete(current.repeatLeases, alias)
 			current.planner.SettleRepeat(outcome)
 		}
 	}

@@ -241,3 +241,31 @@ func TestWorkerThatCannotDialAndLeasesFirstDoesNotTakeEveryChallenge(t *testing.
 		t.Fatalf("facts are %b with %d pending challenges, expected containment", facts, len(h.getReputation().Pending))
 	}
 }
+
+func TestWorkerInARestartLoopDoesNotPreventContainment(t *testing.T) {
+	h := newHarness(t, 50)
+	workers := []*testWorker{{name: "restarting", crashesAtTimeouts: true}, {name: "working"}}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, workers...)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	h.runWorkers(10*time.Minute, func() {}, workers...)
+	if facts := h.getFacts(subject); !facts.HasAny(fleet.Contained) {
+		t.Fatalf("facts are %b with %d pending challenges, expected containment", facts, len(h.getReputation().Pending))
+	}
+}
+
+// With all its challenges open, the node gets no new one, at which the second worker could show that it works again.
+func TestWorkerThatRecoversEndsTheContainmentOfANodeThatOnlyItReaches(t *testing.T) {
+	h := newHarness(t, 50)
+	unrouted := &testWorker{name: "unrouted"}
+	recovering := &testWorker{name: "recovering"}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, unrouted, recovering)
+	unrouted.isUnrouted = isSubject
+	recovering.cannotDial = isSubject
+	h.runWorkers(40*time.Minute, h.waitForFallbackAttempts, unrouted, recovering)
+	recovering.cannotDial = nil
+	isReleased := false
+	h.runWorkers(8*time.Minute, func() { isReleased = isReleased || !h.getFacts(subject).HasAny(fleet.Contained) }, unrouted, recovering)
+	if !isReleased {
+		t.Fatalf("the node is contained with %d pending challenges, expected the second worker to repeat them", len(h.getReputation().Pending))
+	}
+}

@@ -102,8 +102,8 @@ type term struct {
 	breaker schedule.CircuitBreaker
 	// roundExpiries has the time at which each issued round is leased again.
 	roundExpiries map[auditstate.RoundID]clustertime.Time
-	// repeatExpiries has the nodes whose retries or rechecks are leased.
-	repeatExpiries  map[ids.NodeAlias]clustertime.Time
+	// repeatLeases has the nodes whose retries or rechecks are leased.
+	repeatLeases    map[ids.NodeAlias]repeatLease
 	fallbackResults map[fallbackKey]fallbackResult
 	suspects        suspectQueue
 	lastLeaseAt     clustertime.Time
@@ -116,6 +116,11 @@ type term struct {
 	lastReports       map[reporterProcess]lastReport
 }
 
+type repeatLease struct {
+	worker string
+	expiry clustertime.Time
+}
+
 func newTerm(now clustertime.Time) *term {
 	scores := servicescore.NewTracker(sample.NewSecureRandom(), now)
 	current := &term{
@@ -126,7 +131,7 @@ func newTerm(now clustertime.Time) *term {
 		planner:           schedule.NewPlanner(sample.NewSecureRandom(), now),
 		drawer:            shardDrawer{sample.NewSecureRandom()},
 		roundExpiries:     map[auditstate.RoundID]clustertime.Time{},
-		repeatExpiries:    map[ids.NodeAlias]clustertime.Time{},
+		repeatLeases:      map[ids.NodeAlias]repeatLease{},
 		fallbackResults:   map[fallbackKey]fallbackResult{},
 		lastLeaseAt:       now,
 		workers:           newWorkerSet(scores),

@@ -46,9 +46,12 @@ func (service *Service) planRound(
 	}
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
-	maps.DeleteFunc(
-		current.repeatExpiries, func(_ ids.NodeAlias, expiry clustertime.Time) bool { return now >= expiry },
-	)
+	for alias, lease := range current.repeatLeases {
+		if now >= lease.expiry {
+			current.workers.recordOutcome(lease.worker, alias, reputation.OutcomeVoid, now)
+			delete(current.repeatLeases, alias)
+		}
+	}
 	nodes := make([]schedule.Node, 0, view.Nodes.GetAliasLimit())
 	fleetSize := 0
 	for member := range view.Nodes.AllNodes() {
@@ -61,7 +64,7 @@ func (service *Service) planRound(
 		}
 		node := schedule.Node{Alias: member.Alias, Facts: member.Facts, PieceCount: usage.getPieceCount(member.Alias)}
 		node.Reputation, node.IssuedCount = service.config.State.GetNode(member.Alias)
-		_, isLeased := current.repeatExpiries[member.Alias]
+		_, isLeased := current.repeatLeases[member.Alias]
 		node.IsRepeating = isLeased || current.workers.defersRetries(worker, member)
 		if current.workers.defersDraws(worker, member) {
 			node.PieceCount = 0
@@ -71,7 +74,7 @@ func (service *Service) planRound(
 	current.planner.SetFleetSize(fleetSize)
 	plan := current.planner.PlanRound(policy, nodes, now)
 	for _, repeat := range plan.Repeats {
-		current.repeatExpiries[repeat.Alias] = getLeaseExpiry(policy, now)
+		current.repeatLeases[repeat.Alias] = repeatLease{worker: worker, expiry: getLeaseExpiry(policy, now)}
 	}
 	drawCounts := map[ids.NodeAlias]int{}
 	for _, draw := range plan.Draws {

@@ -22,8 +22,8 @@ type workerSet struct {
 	// last timed out or could not make its attempt.
 	lastTimeouts map[ids.NodeAlias]string
 	timeouts     map[reputation.ChallengeID]challengeTimeout
-	// voidAttempts has the workers that could not make their last attempt at a node with an unanswered challenge.
-	voidAttempts map[workerAttempt]bool
+	// voidAttempts has the time at which a worker could not make or report its last attempt at a node with an unanswered challenge.
+	voidAttempts map[workerAttempt]clustertime.Time
 	// lastVoidWorkers names the worker of each node whose last attempt was void.
 	lastVoidWorkers map[ids.NodeAlias]string
 }
@@ -55,7 +55,7 @@ func newWorkerSet(reporters *servicescore.Tracker) *workerSet {
 		leasedAt:     map[string]clustertime.Time{},
 		lastTimeouts: map[ids.NodeAlias]string{},
 		timeouts:     map[reputation.ChallengeID]challengeTimeout{},
-		voidAttempts: map[workerAttempt]bool{},
+		voidAttempts: map[workerAttempt]clustertime.Time{},
 
 		lastVoidWorkers: map[ids.NodeAlias]string{},
 	}
@@ -77,22 +77,27 @@ func (workers *workerSet) recordLease(policy *reputation.Policy, worker string, 
 func (workers *workerSet) hasAlternative(worker string, region fleet.RegionID, alias ids.NodeAlias) bool {
 	for other := range workers.leasedAt {
 		hasRoute := other != worker && workers.reporters.HasRoute(newWorkerReporter(other), region)
-		if hasRoute && !workers.voidAttempts[workerAttempt{other, alias}] {
+		if hasRoute && !workers.hasVoidAttempt(other, alias) {
 			return true
 		}
 	}
 	return false
 }
 
-// recordOutcome takes each attempt of worker at alias.
-func (workers *workerSet) recordOutcome(worker string, alias ids.NodeAlias, outcome reputation.Outcome) {
+func (workers *workerSet) hasVoidAttempt(worker string, alias ids.NodeAlias) bool {
+	_, found := workers.voidAttempts[workerAttempt{worker, alias}]
+	return found
+}
+
+// recordOutcome takes each attempt of worker at alias. A repeat whose lease has expired is void.
+func (workers *workerSet) recordOutcome(worker string, alias ids.NodeAlias, outcome reputation.Outcome, now clustertime.Time) {
 	if outcome == reputation.OutcomeVoid {
 		workers.lastVoidWorkers[alias] = worker
 	} else {
 		delete(workers.lastVoidWorkers, alias)
 	}
 	if _, hasTimeout := workers.lastTimeouts[alias]; hasTimeout && outcome == reputation.OutcomeVoid {
-		workers.voidAttempts[workerAttempt{worker, alias}] = true
+		workers.voidAttempts[workerAttempt{worker, alias}] = now
 		workers.lastTimeouts[alias] = worker
 	} else {
 		delete(workers.voidAttempts, workerAttempt{worker, alias})
@@ -107,7 +112,7 @@ func (workers *workerSet) isExcluded(worker string, region fleet.RegionID) bool 
 // defersRetries reports whether the next retries of node are left to another worker.
 func (workers *workerSet) defersRetries(worker string, node *fleet.Node) bool {
 	lastWorker, found := workers.lastTimeouts[node.Alias]
-	hasFailed := found && (lastWorker == worker || workers.voidAttempts[workerAttempt{worker, node.Alias}])
+	hasFailed := found && (lastWorker == worker || workers.hasVoidAttempt(worker, node.Alias))
 	return hasFailed && workers.hasAlternative(worker, node.Region, node.Alias)
 }
 
@@ -163,7 +168,10 @@ func (workers *workerSet) dropOldTimeouts(
 		}
 	}
 	maps.DeleteFunc(workers.lastTimeouts, func(alias ids.NodeAlias, _ string) bool { return !hasTimeout[alias] })
-	maps.DeleteFunc(workers.voidAttempts, func(attempt workerAttempt, _ bool) bool { return !hasTimeout[attempt.alias] })
+	// The worker may have recovered, and may be the only one with a route to the node.
+	maps.DeleteFunc(workers.voidAttempts, func(attempt workerAttempt, voidAt clustertime.Time) bool {
+		return !hasTimeout[attempt.alias] || now.Sub(voidAt) > retention
+	})
 }
 
 // auditedRegions says for each region whether one worker audits it.
