@@ -15,9 +15,10 @@ concurrent writers refuse each other; only an overtaken one is refused now.
 
 **Open.** Near writers overtake every attempt of a distant one, so its fourth deadline is admitted unchecked. Unbounded refusals would starve it, and making the others wait
 would tie a key's rate to its slowest writer. A close that reaches the gateway late is [inherent](../abandoned-writes.md#when-the-close-is-late), and
-`TestGateway/*/DelayedRequestUndoesNoLaterWrite` is expected to fail. An abandoned deletion of an empty bucket is not ordered with a later, refused creation.
+`TestGateway/*/DelayedRequestUndoesNoLaterWrite` is expected to fail.
 
-**Test.** `TestAbandonedWriteDoesNotUndoALaterOne`, `TestPartConflictsOnlyWithItsOwnNumber`, `TestAbandonedBucketCreationDoesNotFollowALaterOne` and package `writeorder`.
+**Test.** `TestAbandonedWriteDoesNotUndoALaterOne`, `TestPartConflictsOnlyWithItsOwnNumber`, `TestAbandonedBucketCreationDoesNotFollowALaterOne`,
+`TestAbandonedBucketDeletionDoesNotFollowALaterCreation` and package `writeorder`.
 
 **Cost.** Two round trips for each refusal, and one renewal for each write that spans a change of leader. In one run each on a busy machine, the distant put of a key that
 8 near clients wrote continually took 8.0 s instead of 3.2 s. Those clients made 3,758 puts in 10 s, against 3,513.

@@ -62,8 +62,8 @@ type bucketDeleter struct {
 
 // deleteBucket returns nil once id is deleted. Once an attempt that began during the call has been
 // undone, it returns objecterror.ErrApplyDeadlineExceeded or controlerror.ErrBucketNotEmpty.
-// An applyDeadline of 0 counts from now.
-func (deleter *bucketDeleter) deleteBucket(ctx context.Context, id ids.BucketID, applyDeadline int64) error {
+// An applyDeadline of 0 counts from now. Only the step that begins an attempt is proposed with orderedContext.
+func (deleter *bucketDeleter) deleteBucket(ctx, orderedContext context.Context, id ids.BucketID, applyDeadline int64) error {
 	group := deleter.replica.group
 	applyDeadline = cmp.Or(applyDeadline, int64(group.GetTime().Add(objectlimit.ApplyTimeout)))
 	firstAttempt := deleter.replica.state.GetBucket(id).GetDeletionAttempt() + 1
@@ -82,7 +82,7 @@ func (deleter *bucketDeleter) deleteBucket(ctx context.Context, id ids.BucketID,
 			begin := &controlpb.AdvanceBucketDeletion{
 				Step: controlpb.DeletionStep_DELETION_STEP_BEGIN, ApplyDeadline: applyDeadline,
 			}
-			err = deleter.proposeStep(ctx, bucket, begin)
+			err = deleter.proposeStep(orderedContext, bucket, begin)
 		}
 		if err != nil {
 			return err

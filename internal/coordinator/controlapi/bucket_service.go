@@ -217,7 +217,8 @@ func (service *bucketService) DeleteBucket(
 	id := ids.BucketID(request.BucketId)
 	if bucket := service.replica.state.GetBucket(id); bucket != nil {
 		if err = service.admitConfiguration(identity, bucket); err == nil {
-			err = service.deleter.deleteBucket(ctx, id, request.ApplyDeadline)
+			orderedContext := service.withOrderCheck(ctx, bucket.Name, fmt.Sprint("deletion of ", id), request.ApplyDeadline)
+			err = service.deleter.deleteBucket(ctx, orderedContext, id, request.ApplyDeadline)
 			LogCustomerChange(ctx, service.config.Logger, identity, "DeleteBucket", err, "bucket", bucket.Name)
 		}
 	}

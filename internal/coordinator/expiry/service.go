@@ -51,6 +51,7 @@ type Control interface {
 	fleet.Source
 	ListBucketsWithLifecycle() []*controlpb.Bucket
 	GetAccount(ids.AccountID) *controlpb.Account
+	ToWallTime(controlTime int64) (unixNanos int64)
 }
 
 // Service passes over each shard once a day, and over a bucket whenever its configuration changes or a date passes.
@@ -218,6 +219,7 @@ func (service *Service) newPolicy(bucket *controlpb.Bucket) lifecycle.Policy {
 		WallTime:    controlGroup.GetConfirmedWallTime(),
 		ControlTime: controlGroup.GetTime(),
 		Suspensions: service.Control.GetAccount(ids.AccountID(bucket.AccountId)).GetSuspensions(),
+		ToWallTime:  service.Control.ToWallTime,
 	}
 }
 

@@ -65,6 +65,11 @@ func (f *fixture) ListBucketsWithLifecycle() []*controlpb.Bucket {
 }
 func (f *fixture) GetAccount(ids.AccountID) *controlpb.Account { return f.account }
 
+// ToWallTime maps the time of the object's commit to its date.
+func (f *fixture) ToWallTime(controlTime int64) int64 {
+	return controlTime - int64(replicationtest.StartTime)
+}
+
 func (f *fixture) GetGroup(id ids.GroupID) replication.Group {
 	return unconfirmedGroup{f.Groups.GetGroup(id), f.clockError}
 }
@@ -138,4 +143,21 @@ func TestSuspendedTimeCountsTowardNoRule(t *testing.T) {
 		clear(f.completed) // The next day begins.
 		f.requireAfterPasses(objecterror.ErrObjectNotFound)
 	}
+}
+
+// Only the control time counts the time between a backup and its restore.
+func TestSuspensionBeforeARestoreCountsTowardNoAge(t *testing.T) {
+	f := newFixture(t, &metadatapb.LifecycleRule{ExpirationDays: 5})
+	start := replicationtest.StartTime
+	f.account.Suspensions = []*controlpb.Suspension{
+		{StartedAt: int64(start.Add(-2 * day)), EndedAt: int64(start.Add(-day))},
+		{StartedAt: int64(start.Add(day)), EndedAt: int64(start.Add(10 * day))},
+	}
+	f.AdvanceTime(11 * day)
+	f.GetTestGroup(ids.ControlGroup).AdvanceTime(20 * day)
+	f.AdvanceTime(3*day - time.Minute)
+	f.requireAfterPasses(nil)
+	f.AdvanceTime(time.Minute)
+	clear(f.completed) // The next day begins.
+	f.requireAfterPasses(objecterror.ErrObjectNotFound)
 }

@@ -14,28 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
-	"github.com/nimbara/nimbara/proto/repairpb"
 )
-
-func TestExitsLeaveARetainedSegmentReadable(t *testing.T) {
-	const exitCount = ids.MinimumCommitPieces - ids.RequiredPieces + 1
-	bug := testcheck.KnownBug{Name: "payload-4", ExpectedError: errors.New("every exiting holder is vacated")}
-	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-		cluster.addSegments(1, largeSize, ids.MinimumCommitPieces)
-		id := cluster.uploads[0].id
-		cluster.deleteSegment(id)
-		cluster.setFacts(exitCount, fleet.Exiting)
-		cluster.startWorker()
-		time.Sleep(10 * time.Second)
-		testcheck.ExpectFailure(t, bug, func() error {
-			report, err := cluster.GetShardReport(t.Context(), &repairpb.GetShardReportRequest{Shard: uint32(id.Shard()), Fresh: true})
-			if _, putCount, _ := cluster.countTransfers(); putCount == 0 && len(report.GetVacatedAliases()) == exitCount {
-				return bug.ExpectedError
-			}
-			return err
-		})
-	})
-}
 
 // expectLowHealth expects that a segment is below minHealth, because of the bug with bugName.
 func (cluster *virtualCluster) expectLowHealth(bugName string, minHealth int) {

@@ -3,6 +3,7 @@ package lifecycle
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -23,16 +24,21 @@ type Policy struct {
 	// Suspensions are those of the bucket's account. Its owner can then change nothing, so they count toward no age,
 	// and postpone each date that was written before them.
 	Suspensions []*controlpb.Suspension
+	// ToWallTime converts a control time to Unix nanoseconds. It is needed with Suspensions.
+	ToWallTime func(controlTime int64) (unixNanos int64)
 }
 
-// getUnsuspendedTime returns the part of the last elapsed time in which the account was not suspended.
-func (policy Policy) getUnsuspendedTime(elapsed time.Duration) time.Duration {
-	now := int64(policy.ControlTime)
-	since := now - int64(elapsed)
+// getUnsuspendedTime returns the part of age.Elapsed in which the account was not suspended. The control time also
+// counts the jump of a restore and the outages of a shard, so only the wall clock shows that an older suspension followed the event.
+func (policy Policy) getUnsuspendedTime(age Age) time.Duration {
+	now := policy.ControlTime
+	unsuspendedTime := age.Elapsed
 	for _, suspension := range policy.Suspensions {
-		elapsed -= time.Duration(max(0, min(cmp.Or(suspension.GetEndedAt(), now), now)-max(suspension.GetStartedAt(), since)))
+		endedAt := min(cmp.Or(clustertime.Time(suspension.GetEndedAt()), now), now)
+		ageAtEnd := max(age.Elapsed-now.Sub(endedAt), time.Unix(0, policy.ToWallTime(int64(endedAt))).Sub(age.Since))
+		unsuspendedTime -= max(0, min(ageAtEnd, endedAt.Sub(clustertime.Time(suspension.GetStartedAt()))))
 	}
-	return elapsed
+	return unsuspendedTime
 }
 
 // Age is the time since an event, by the wall clock and by the shard's elapsed time. Both must reach a rule's limit.
@@ -49,7 +55,7 @@ func (policy Policy) getDueTime(since time.Time, days uint32) time.Time {
 
 // hasReached treats 0 days as never.
 func (policy Policy) hasReached(age Age, days uint32) bool {
-	return days > 0 && int64(policy.getUnsuspendedTime(age.Elapsed)/policy.Day) >= int64(days) &&
+	return days > 0 && int64(policy.getUnsuspendedTime(age)/policy.Day) >= int64(days) &&
 		!policy.WallTime.Before(policy.getDueTime(age.Since, days))
 }
 
@@ -58,7 +64,9 @@ func (policy Policy) hasPassedDate(rule *metadatapb.LifecycleRule) bool {
 		return false
 	}
 	writtenAt := clustertime.Time(rule.GetDateWrittenAt())
-	controlTime := writtenAt.Add(policy.getUnsuspendedTime(policy.ControlTime.Sub(writtenAt)))
+	// The control time of this event is known, so its wall time must add no suspension.
+	age := Age{Since: time.Unix(0, math.MaxInt64), Elapsed: policy.ControlTime.Sub(writtenAt)}
+	controlTime := writtenAt.Add(policy.getUnsuspendedTime(age))
 	return controlTime.Milliseconds()/1000 >= rule.GetExpirationControlSeconds()
 }
 

@@ -1,0 +1,12 @@
+# manual-1: after a restore, an earlier suspension counted toward lifecycle ages
+
+**Found by** a model that tested the product. After a suspension of 70 days and a restore 70 days later, a rule of 60 days destroyed a version at an age of 19.
+
+**Cause.** The fix of [retention-3](retention-3-suspended-account-loses-objects.md) looked for suspensions in the last control time of the age's length. The control time counts the
+jump of a restore and the outages of a shard, which the age omits. So that window began too late.
+
+**Fix.** A suspension also counts as far as its end follows the event by the wall clock.
+
+**Unchanged.** The time before a restore postpones no `Date`. Such a rule still needs its date by the wall clock, and the operator's resumption of the rules.
+
+**Test.** `TestSuspensionBeforeARestoreCountsTowardNoAge`.
