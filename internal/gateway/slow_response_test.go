@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -177,5 +178,45 @@ func testRefusedCopyHasAnErrorStatus(t *testing.T, cluster *devtest.Cluster) {
 	testcheck.RequireNoError(t, cluster.Resume("coordinator-0"))
 	for request, connection := range connections {
 		checkEqual(t, "status of the copy to "+request.URL.Path, readStatus(t, connection), expectedStatuses[request])
+	}
+}
+
+// No node answers until each client has received a byte.
+func testSlowUploadKeepsItsClientWaiting(t *testing.T, cluster *devtest.Cluster) {
+	type upload struct {
+		fixture    *fixture
+		connection halfClosable
+		reader     *bufio.Reader
+	}
+	var fixtures []*fixture
+	for _, scheme := range gatewaytest.Schemes {
+		server := gatewaytest.Start(t, cluster, scheme, func(config *gateway.Config) { config.StallTimeout = 3 * time.Second })
+		fixtures = append(fixtures, newFixture(t, cluster, server))
+	}
+	resumeNodes := pauseNodes(t, cluster)
+	var uploads []upload
+	for _, f := range fixtures {
+		for _, encode := range f.listPutEncoders(t) {
+			request, body := encode("/object", []byte("content"))
+			connection := f.sendPrefix(t, request, body, len(body))
+			uploads = append(uploads, upload{f, connection, bufio.NewReader(connection)})
+		}
+	}
+	for _, upload := range uploads {
+		first, err := upload.reader.Peek(1)
+		testcheck.RequireNoError(t, err)
+		if buffered, _ := upload.reader.Peek(upload.reader.Buffered()); !strings.HasPrefix("HTTP/1.", string(buffered)) {
+			t.Fatalf("received %q while no node answers, expected only %q and the rest of the protocol's name", buffered, first)
+		}
+	}
+	resumeNodes()
+	for _, upload := range uploads {
+		for _, responseName := range []string{"slow upload", "next request"} {
+			response, err := http.ReadResponse(upload.reader, nil)
+			testcheck.RequireNoError(t, err)
+			testcheck.RequireNoError(t, response.Body.Close())
+			checkEqual(t, "status line of the "+responseName, response.Proto+" "+response.Status, "HTTP/1.1 200 OK")
+			testcheck.RequireNoError(t, upload.fixture.newRequest(t, http.MethodGet, "/object", nil).Write(upload.connection))
+		}
 	}
 }
