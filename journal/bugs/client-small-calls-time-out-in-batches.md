@@ -22,5 +22,7 @@ short outage of a slow uplink looks the same. After one of 7 s at 2 Mbit/s, 1,07
 
 **Open.** The finder measured 13 to 20 s on 7556186, which has no window. So the window still costs about one `NodeTimeout`.
 Expected failure: `TestSmallCallsToSilentNodesNeedOnlyOneTimeout`. A fix must also pass `TestSmallWritesSurviveAShortOutageOfASlowUplink`.
+Failing the waiting calls with the first ones was considered and not built. It needs a probe of each of their nodes, or 16 silent ones would fail a segment. And an outage of 15 to 24 s,
+which those calls now survive, would fail them.
 
 **Cost.** One atomic load for each call. A slow link that returns just after such a timeout receives all waiting calls at once.
