@@ -9,6 +9,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
+	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/worker/rebuild"
 	"github.com/nimbara/nimbara/proto/repairpb"
 )
@@ -22,6 +23,8 @@ type coordinatorLink struct {
 	roundTrip time.Duration
 	// losesLease, if set, selects the requests for segments whose responses do not arrive.
 	losesLease func(*repairpb.LeaseSegmentsRequest) bool
+	// getLeaseDuration, if set, is added to the round trip of a request for segments. A response after leaseTimeout is lost.
+	getLeaseDuration func(*repairpb.LeaseSegmentsRequest) time.Duration
 }
 
 type distantCoordinator struct {
@@ -59,7 +62,15 @@ func (distant distantCoordinator) LeaseSegments(ctx context.Context, request *re
 	if distant.losesLease != nil && distant.losesLease(request) {
 		return nil, cmp.Or(poll.SleepFor(ctx, leaseTimeout), context.DeadlineExceeded)
 	}
-	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.LeaseSegments, request)
+	response, err := callWithDelay(ctx, distant.roundTrip, distant.Coordinator.LeaseSegments, request)
+	if err != nil || distant.getLeaseDuration == nil {
+		return response, err
+	}
+	duration := distant.getLeaseDuration(request)
+	if duration >= leaseTimeout {
+		return nil, cmp.Or(poll.SleepFor(ctx, leaseTimeout), context.DeadlineExceeded)
+	}
+	return response, poll.SleepFor(ctx, duration)
 }
 
 func (distant distantCoordinator) CommitResults(ctx context.Context, request *repairpb.CommitResultsRequest,
@@ -119,5 +130,43 @@ func TestWorkerOnASlowLinkLeasesBatchesThatArriveInTime(t *testing.T) {
 		cluster.coordinatorLink.losesLease = func(request *repairpb.LeaseSegmentsRequest) bool { return request.MaxSegments > 100 }
 		cluster.startWorker()
 		cluster.waitUntilRepaired()
+	})
+}
+
+func TestSegmentsOfALostResponsePrecedeHealthierOnesThatHaveArrived(t *testing.T) {
+	// The five lease loops start again with 64 segments each, which is fewer than lowCount.
+	const lowCount, healthierCount, segmentSize = 480, 80, 1000
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(lowCount, segmentSize, 36)
+		cluster.addSegments(healthierCount, segmentSize, 40)
+		isHealthier := map[ids.SegmentID]bool{}
+		for _, added := range cluster.uploads[lowCount:] {
+			isHealthier[added.id] = true
+		}
+		cluster.coordinatorLink.roundTrip = 200 * time.Millisecond
+		cluster.coordinatorLink.getLeaseDuration = func(request *repairpb.LeaseSegmentsRequest) time.Duration {
+			if request.MaxSegments < lowCount/shardCount {
+				return 0
+			}
+			return []time.Duration{leaseTimeout, leaseTimeout * 3 / 4}[request.Shard]
+		}
+		var hasCommittedLostShard, isOrderBroken atomic.Bool
+		cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
+			if request.Shard == 0 {
+				hasCommittedLostShard.Store(true)
+			}
+			for _, result := range request.Results {
+				if isHealthier[ids.SegmentID(result.SegmentId)] && !hasCommittedLostShard.Load() {
+					isOrderBroken.Store(true)
+				}
+			}
+			return nil
+		})
+		time.Sleep(2 * time.Second) // Both shards report their work, so that the first batch has all of it.
+		cluster.startWorker()
+		cluster.waitUntil("a segment of shard 0 is committed", func(totals) bool { return hasCommittedLostShard.Load() })
+		if isOrderBroken.Load() {
+			t.Error("a segment with a health of 40 was committed before any of shard 0, expected those with 36 first")
+		}
 	})
 }

@@ -195,6 +195,10 @@ func (lease *lease) newRestoredLease() *repairpb.RestoredLease {
 // leaseBatch returns nil if there is no work. It can return both a batch and the
 // error of some shards.
 func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatchRequest) (*batch, error) {
+	plannedAt := time.Now()
+	if worker.batchSizer.isPaused(plannedAt) {
+		return nil, poll.SleepFor(ctx, admissionPollInterval)
+	}
 	request.MaxSegments = min(request.MaxSegments, uint32(worker.batchSizer.getSegmentLimit()))
 	request.SkippedShards = worker.unreachableShards.listShards(0)
 	plan, err := worker.Coordinator.PlanBatch(ctx, request)
@@ -205,7 +209,7 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	if request.IsUrgentOnly && request.TakeoverAgeMs == 0 {
 		plan.Assignments = limitAssignments(plan.Assignments, worker.getUrgentHealthLimit())
 	}
-	if len(plan.Assignments) == 0 {
+	if len(plan.Assignments) == 0 || worker.batchSizer.isPaused(plannedAt) {
 		return nil, nil
 	}
 	batch := newBatch(ctx, worker, plan.Assignments)
@@ -221,17 +225,21 @@ func (worker *Worker) leaseBatch(ctx context.Context, request *repairpb.PlanBatc
 	}
 	calls.Wait()
 	var segmentCount int
-	var maxDuration time.Duration
+	for _, assignment := range plan.Assignments {
+		segmentCount += int(assignment.MaxSegments)
+	}
+	if worker.batchSizer.recordBatch(segmentCount, batch.leases) {
+		// The segments that have arrived are an arbitrary part of the plan. Their reads would take the link from the
+		// responses that still fill the connections to the coordinators, and so block every further call.
+		clear(jobsByShard)
+	}
 	for index, jobs := range jobsByShard {
-		segmentCount += int(plan.Assignments[index].MaxSegments)
-		maxDuration = max(maxDuration, batch.leases[index].requestDuration)
 		if len(jobs) == 0 {
 			worker.leases.removeMember(&batch.leases[index])
 		} else {
 			batch.openLeaseCount++
 		}
 	}
-	worker.batchSizer.recordBatch(segmentCount, maxDuration)
 	batch.jobs = slices.Concat(jobsByShard...)
 	promotePredictedJobs(batch.jobs)
 	return batch, errors.Join(errs...)
