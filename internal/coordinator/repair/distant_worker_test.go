@@ -134,6 +134,9 @@ func TestWorkerOnASlowLinkLeasesBatchesThatArriveInTime(t *testing.T) {
 }
 
 func TestSegmentsOfALostResponsePrecedeHealthierOnesThatHaveArrived(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over 10 s with the race detector")
+	}
 	// The five lease loops start again with 64 segments each, which is fewer than lowCount.
 	const lowCount, healthierCount, segmentSize = 480, 80, 1000
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {

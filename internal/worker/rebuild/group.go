@@ -40,7 +40,11 @@ type jobGroup struct {
 	isPromoted bool
 	// idleTimer abandons the jobs after lease.commitWindow in which no read has ended.
 	idleTimer *time.Timer
-	// These are those of the current call of readSegments.
+	// overdueProbeCount counts the jobs that have had job.isProbeOverdue.
+	overdueProbeCount int
+	// These are those of the current call of readSegments. idleDuration counts toward probeTimeout.
+	idleDuration           time.Duration
+	lacksMemory            bool
 	memory                 *reservation
 	session, urgentSession *pacedSession
 	isRepeated             map[*job]bool
@@ -72,7 +76,10 @@ func (group *jobGroup) runJobs(notifyRequested, notifyStarted func()) {
 	defer cancel()
 	group.idleTimer = time.AfterFunc(lease.commitWindow, cancel)
 	defer group.idleTimer.Stop()
+	defer group.endOverdueProbes()
+	view, _ := group.worker.Fleet.GetView()
 	group.placeJobs()
+	group.deferStalledProbes(view.Nodes)
 	group.accountJobs()
 	group.deliverEndedJobs()
 	for len(group.jobs) > 0 {
@@ -173,8 +180,8 @@ func (group *jobGroup) waitForMemory(ctx context.Context) error {
 	}
 }
 
-// readSegments returns nil when every job has ended or the memory is recalled. It returns an error when ctx ends or
-// the segment of a large job has been deleted.
+// readSegments returns nil when every job has ended, or the memory is recalled or insufficient. It returns an error
+// when ctx ends or the segment of a large job has been deleted.
 func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) error {
 	worker := group.worker
 	ctx, cancel := context.WithCancel(ctx)
@@ -192,6 +199,9 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 	defer flushTicker.Stop()
 	view, viewChanged := worker.Fleet.GetView()
 	group.abandonObsoleteJobs()
+	group.deferStalledProbes(view.Nodes)
+	group.idleDuration = 0
+	group.lacksMemory = false
 	cachedJobs := group.takeCachedSources()
 	group.prioritizeReads()
 	group.startReads(group.session, group.jobs)
@@ -208,13 +218,14 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 		}
 		group.backlog.recordRead(group.backlogPosition)
 		group.idleTimer.Reset(group.jobs[0].lease.commitWindow)
+		group.idleDuration = 0
 		group.handleReads(session.TakeEvents().Reads)
 	}
 	cancelCallsToOfflineNodes := func() {
 		group.session.CancelCallsToOfflineNodes(view.Nodes)
 		group.urgentSession.CancelCallsToOfflineNodes(view.Nodes)
 	}
-	for slices.ContainsFunc(group.jobs, func(job *job) bool { return !hasEnded(job) }) {
+	for !group.lacksMemory && slices.ContainsFunc(group.jobs, func(job *job) bool { return !hasEnded(job) }) {
 		select {
 		case <-group.session.Ready():
 			handleEvents(group.session)
@@ -229,6 +240,7 @@ func (group *jobGroup) readSegments(ctx context.Context, notifyStarted func()) e
 		case <-flushTicker.C:
 			cancelCallsToOfflineNodes() // A read asks them again as its last resort.
 			group.abandonObsoleteJobs()
+			group.advanceProbeTimer(view.Nodes)
 			isPaced := group.session.pacedCallCount.Load() > 0
 			if isPaced {
 				waitStartedAt = time.Now()

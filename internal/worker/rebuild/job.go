@@ -50,7 +50,9 @@ type job struct {
 	// targets is nil if the job is alone in its group.
 	targets *targetSubset
 	phase   jobPhase
-	outputs []*piece
+	// isProbeOverdue is set if phaseProbing continues with only the memory of the probe.
+	isProbeOverdue bool
+	outputs        []*piece
 	// sources are the ranges that phaseRebuilding has read.
 	sources []sourceRange
 	// readStartedAt is zero if sources are from the cache.
@@ -197,6 +199,9 @@ func (job *job) countInputs() int {
 // getMemorySize returns the most memory that the job needs. The outputs of a range replace its inputs, so the two do
 // not add up.
 func (job *job) getMemorySize() int64 {
+	if job.phase == phaseProbing && job.isProbeOverdue {
+		return ids.RequiredPieces * (min(job.pieceMemory, segment.ShareSize) + pieceOverhead)
+	}
 	return job.getMemoryOfPieces(max(job.countInputs(), len(job.outputs)))
 }
 

@@ -15,7 +15,7 @@ import (
 // takeCachedSources returns the jobs that need no read.
 func (group *jobGroup) takeCachedSources() (cachedJobs []*job) {
 	for _, job := range group.jobs {
-		if job.phase != phaseRebuilding && job.phase != phaseProbing {
+		if job.phase != phaseRebuilding && !job.hasTimelyProbe() {
 			continue
 		}
 		job.sources = group.worker.memory.takeCachedSources(job.segment.ID)
@@ -129,8 +129,7 @@ func (group *jobGroup) handleReads(reads []*transfer.Read) {
 		case !read.IsComplete():
 			reader.endWithFailure(reader.classifyFailedRead(read))
 		case reader.phase == phaseProbing:
-			reader.phase = phaseRebuilding
-			group.startReads(group.session, []*job{reader})
+			group.handleSuccessfulProbe(reader, read)
 		default:
 			reader.sources = append(reader.sources, sourceRange{stripes: read.Stripes, pieces: read.Ranges, read: read})
 			if len(reader.sources) == reader.getRangeCount() {

@@ -21,8 +21,8 @@ type pacedSession struct {
 	// promoted is closed when isUrgent is set.
 	isUrgent atomic.Bool
 	promoted chan struct{}
-	// pacedCallCount counts the calls that wait for the background rate.
-	pacedCallCount atomic.Int64
+	// pacedCallCount counts the calls that wait for the background rate, and limitedCallCount those that wait for the limit.
+	pacedCallCount, limitedCallCount atomic.Int64
 	// submittedAt is nil until the first reads have been submitted, which takes a busy worker seconds.
 	submittedAt atomic.Pointer[time.Time]
 }
@@ -48,6 +48,8 @@ func (worker *Worker) newSession(direction nodeload.Direction, urgentHealth int,
 			return worker.load.admitCall(ctx, stage, nodeload.GetCallCost(direction, pieceCount, byteCount), session.promoted)
 		},
 		Admit: func(ctx context.Context, byteCount int64) error {
+			session.limitedCallCount.Add(1)
+			defer session.limitedCallCount.Add(-1)
 			err := worker.pacer.WaitForLease(ctx, byteCount, session.isUrgent.Load)
 			notifyTransfer()
 			return err

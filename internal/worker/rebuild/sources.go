@@ -95,6 +95,13 @@ func (budget *memoryBudget) cacheSources(id ids.SegmentID, sources []sourceRange
 	})
 }
 
+func (budget *memoryBudget) hasCachedSources(id ids.SegmentID) bool {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	_, found := budget.cache.entries[id]
+	return found
+}
+
 func (budget *memoryBudget) takeCachedSources(id ids.SegmentID) []sourceRange {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()

@@ -97,6 +97,7 @@ type Worker struct {
 
 	unreachableShards unreachableShards
 	batchSizer        batchSizer
+	stalledHolders    stalledHolders
 	// connectionSeed is random, so that workers connect to different nodes first.
 	connectionSeed uint32
 }
