@@ -23,6 +23,9 @@ type coordinatorLink struct {
 	roundTrip time.Duration
 	// losesLease, if set, selects the requests for segments whose responses do not arrive.
 	losesLease func(*repairpb.LeaseSegmentsRequest) bool
+	// byteLeaseTimeout, if not 0, is the time after which each LeaseBytes fails.
+	byteLeaseTimeout time.Duration
+	losesLoadReports bool
 	// getLeaseDuration, if set, is added to the round trip of a request for segments. A response after leaseTimeout is lost.
 	getLeaseDuration func(*repairpb.LeaseSegmentsRequest) time.Duration
 }
@@ -54,7 +57,18 @@ func (distant distantCoordinator) PlanBatch(ctx context.Context, request *repair
 
 func (distant distantCoordinator) LeaseBytes(ctx context.Context, request *repairpb.LeaseBytesRequest,
 ) (*repairpb.LeaseBytesResponse, error) {
+	if distant.byteLeaseTimeout != 0 {
+		return nil, cmp.Or(poll.SleepFor(ctx, distant.byteLeaseTimeout), context.DeadlineExceeded)
+	}
 	return callWithDelay(ctx, distant.roundTrip, distant.Coordinator.LeaseBytes, request)
+}
+
+func (distant distantCoordinator) ReportRepairLoad(ctx context.Context, report *repairpb.RepairLoadReport,
+) (*repairpb.RepairLoadResponse, error) {
+	if distant.losesLoadReports {
+		return nil, context.DeadlineExceeded
+	}
+	return distant.Coordinator.ReportRepairLoad(ctx, report)
 }
 
 func (distant distantCoordinator) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest,
@@ -172,4 +186,27 @@ func TestSegmentsOfALostResponsePrecedeHealthierOnesThatHaveArrived(t *testing.T
 			t.Error("a segment with a health of 40 was committed before any of shard 0, expected those with 36 first")
 		}
 	})
+}
+
+func TestUrgentRepairIsTakenOverFromAWorkerThatCannotUseTheLimit(t *testing.T) {
+	const health = 36
+	for name, link := range map[string]coordinatorLink{
+		"unused byte leases":    {byteLeaseTimeout: time.Second},
+		"unreachable scheduler": {byteLeaseTimeout: time.Minute, losesLoadReports: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(_ *testing.T, cluster *virtualCluster) {
+				// The reads take about 2 s. A worker that waits for this limit is exempt from takeovers for 45 s.
+				cluster.publishView(nil, map[string]string{"repair.bandwidth_limit": "1MB"})
+				cluster.addSegments(1, 1<<20, health)
+				cluster.coordinatorLink = link
+				cluster.startWorker()
+				cluster.waitUntil("the first worker has the lease", func(sum totals) bool { return sum.leased == 1 })
+				cluster.coordinatorLink = coordinatorLink{}
+				cluster.startWorker()
+				time.Sleep(30 * time.Second)
+				cluster.checkLowestHealth(health + 1)
+			})
+		})
+	}
 }

@@ -91,6 +91,7 @@ func (service *Service) leadShard(ctx context.Context, shard ids.ShardID) {
 		leaseAges := repairQueue.AgeLeases(maintenanceInterval, queue.AgingRules{
 			Policy:         &service.config.Checker.GetAssessor().Policy,
 			BandwidthLimit: settings.RepairBandwidthLimit.Get(view.Settings),
+			EmergencyLimit: bandwidth.GetLimit(view.Settings, true),
 			IsInTail:       term.isInTail.Swap(false),
 		}, now)
 		previousAges := term.leaseAges.Swap(&leaseAges)

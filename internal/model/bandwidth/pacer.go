@@ -22,6 +22,10 @@ const (
 	concurrencyFactor = 1.5
 	// maxConcurrentLeases suffices for a round trip of 2 s.
 	maxConcurrentLeases = 64
+	// Each lease has the weight wasteWeight in Pacer.wastedFraction.
+	wasteWeight = 0.25
+	// maxWastedFraction is above that of any worker that can use most of the limit.
+	maxWastedFraction = 0.5
 )
 
 // LeaseFunc obtains a lease of byteCount bytes and returns its expiry on the caller's monotonic clock, without
@@ -56,6 +60,8 @@ type Pacer struct {
 	leaseCount int
 	// roundTrip is a decaying maximum. It includes the allocator's quorum round, but not its wait for the limit.
 	roundTrip time.Duration
+	// wastedFraction is the recent part of the selected transfers whose lease has failed or expired before their turn.
+	wastedFraction float64
 }
 
 // NewPacer returns a Pacer. getLimit returns the current limit in bytes per second,
@@ -109,6 +115,14 @@ func (pacer *Pacer) GetBacklog(isUrgent bool) (byteCount int64) {
 	return byteCount
 }
 
+// IsThrottled reports whether transfers wait because of the limit, and not because this process cannot use its leases.
+func (pacer *Pacer) IsThrottled() bool {
+	hasBacklog := pacer.GetBacklog(false) > 0
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return hasBacklog && pacer.wastedFraction < maxWastedFraction
+}
+
 // Run serves WaitForLease until ctx is canceled.
 func (pacer *Pacer) Run(ctx context.Context) {
 	var leases sync.WaitGroup
@@ -116,8 +130,8 @@ func (pacer *Pacer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if selected, byteCount := pacer.selectWaiters(); len(selected) > 0 {
 			leases.Go(func() {
-				defer pacer.releaseWaiters(selected)
-				pacer.serveWaiters(ctx, selected, byteCount)
+				admittedCount := pacer.serveWaiters(ctx, selected, byteCount)
+				pacer.releaseWaiters(selected, admittedCount)
 			})
 			continue
 		}
@@ -129,10 +143,9 @@ func (pacer *Pacer) Run(ctx context.Context) {
 }
 
 // serveWaiters admits selected under one lease of byteCount bytes.
-func (pacer *Pacer) serveWaiters(ctx context.Context, selected []*waiter, byteCount int64) {
+func (pacer *Pacer) serveWaiters(ctx context.Context, selected []*waiter, byteCount int64) (admittedCount int) {
 	if pacer.getLimit() == 0 {
-		pacer.admitWaiters(ctx, selected, time.Time{})
-		return
+		return pacer.admitWaiters(ctx, selected, time.Time{})
 	}
 	extension := pacer.GetRoundTrip()
 	expiry, err := pacer.lease(ctx, byteCount, extension)
@@ -144,9 +157,9 @@ func (pacer *Pacer) serveWaiters(ctx context.Context, selected []*waiter, byteCo
 	}
 	if err != nil || !time.Now().Before(expiry) {
 		_ = poll.SleepFor(ctx, retryDelay) // Run checks ctx.
-		return
+		return 0
 	}
-	pacer.admitWaiters(ctx, selected, expiry)
+	return pacer.admitWaiters(ctx, selected, expiry)
 }
 
 func (pacer *Pacer) recordRoundTrip(roundTrip time.Duration) {
@@ -157,18 +170,18 @@ func (pacer *Pacer) recordRoundTrip(roundTrip time.Duration) {
 
 // admitWaiters admits those of selected that are due before expiry. It spaces them, because
 // customers' pieces would queue behind a burst. expiry is zero if there is no limit.
-func (pacer *Pacer) admitWaiters(ctx context.Context, selected []*waiter, expiry time.Time) {
+func (pacer *Pacer) admitWaiters(ctx context.Context, selected []*waiter, expiry time.Time) (admittedCount int) {
 	pacer.admissionLock <- struct{}{}
 	defer func() { <-pacer.admissionLock }()
 	bytesPerSecond := admissionRateFactor * float64(pacer.getLimit())
 	// The allocator spaces larger pieces, so the previous lease delays this one by at most leaseSpan.
 	pacer.nextAdmissionAt = time.Now().Add(min(max(time.Until(pacer.nextAdmissionAt), 0), leaseSpan))
-	for _, waiter := range selected {
+	for index, waiter := range selected {
 		if delay := time.Until(pacer.nextAdmissionAt); delay > 0 && poll.SleepFor(ctx, delay) != nil {
-			return
+			return index
 		}
 		if !expiry.IsZero() && !time.Now().Before(expiry) {
-			return
+			return index
 		}
 		pacer.mutex.Lock()
 		pacer.waiters.Admit(waiter)
@@ -179,6 +192,7 @@ func (pacer *Pacer) admitWaiters(ctx context.Context, selected []*waiter, expiry
 			)
 		}
 	}
+	return len(selected)
 }
 
 // selectWaiters returns the next waiters that fit one lease, and at least one if there is any. It returns none while
@@ -210,12 +224,13 @@ func (pacer *Pacer) selectWaiters() (selected []*waiter, byteCount int64) {
 }
 
 // releaseWaiters ends a lease of selectWaiters. Those that it has not admitted wait for another.
-func (pacer *Pacer) releaseWaiters(selected []*waiter) {
+func (pacer *Pacer) releaseWaiters(selected []*waiter, admittedCount int) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	for _, waiter := range selected {
 		waiter.Request.isSelected = false
 	}
+	pacer.wastedFraction += wasteWeight * (1 - float64(admittedCount)/float64(len(selected)) - pacer.wastedFraction)
 	pacer.leaseCount--
 	pacer.signalChange()
 }

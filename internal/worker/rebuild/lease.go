@@ -111,8 +111,7 @@ func (worker *Worker) renewLeases(ctx context.Context) {
 	stalls := stallDetector{progressAt: time.Now()}
 	poll.RunAtEachTick(ctx, ranking.LeaseRenewInterval, func() {
 		allLeases := worker.leases.listMembers()
-		isThrottled := worker.pacer.GetBacklog(false) > 0
-		worker.isStalled.Store(stalls.addSample(allLeases, isThrottled, time.Now()) && !worker.Transfers.HasRecentProgress())
+		worker.isStalled.Store(stalls.addSample(allLeases, worker.isThrottled(), time.Now()) && !worker.Transfers.HasRecentProgress())
 		leasesByShard := map[ids.ShardID][]*lease{}
 		for _, lease := range allLeases {
 			if lease.isTrial() && time.Now().After(lease.trialEndsAt) {
@@ -148,7 +147,7 @@ func (worker *Worker) startRenewals(ctx context.Context, shard ids.ShardID, leas
 // renewShardLeases also restores the leases that the shard's leader does not know.
 func (worker *Worker) renewShardLeases(ctx context.Context, shard ids.ShardID, leases []*lease) error {
 	request := &repairpb.RenewLeasesRequest{
-		Shard: uint32(shard), IsUnthrottled: worker.pacer.GetBacklog(false) == 0, IsStalled: worker.isStalled.Load(),
+		Shard: uint32(shard), IsUnthrottled: !worker.isThrottled(), IsStalled: worker.isStalled.Load(),
 	}
 	for _, lease := range leases {
 		request.Leases = append(request.Leases, lease.getTraffic())

@@ -218,9 +218,11 @@ func (worker *Worker) reportLoad(ctx context.Context) {
 		response, err := worker.Coordinator.ReportRepairLoad(ctx, report)
 		if err == nil {
 			answeredAt = time.Now()
+			worker.isSchedulerUnreachable.Store(false)
 			worker.load.setRate(nodeload.Cores(response.Rate))
 			worker.releaseLeases(ctx, progress.selectExcessLeases(int64(response.ExcessBytes)))
 		} else if time.Since(answeredAt) > rateLifetime {
+			worker.isSchedulerUnreachable.Store(true)
 			worker.load.setRate(0)
 		}
 	})

@@ -85,6 +85,8 @@ type Worker struct {
 	isOverloaded atomic.Bool
 	// isStalled is repairpb.RenewLeasesRequest.IsStalled.
 	isStalled atomic.Bool
+	// isSchedulerUnreachable is set while no load report has been answered for rateLifetime.
+	isSchedulerUnreachable atomic.Bool
 	// leasingBytes is the lease.plannedBytes of the LeaseSegments calls in progress.
 	leasingBytes atomic.Int64
 	// goroutines are those that Run waits for.
@@ -140,6 +142,11 @@ func (worker *Worker) Run(ctx context.Context) error {
 // isSuspended reports whether the worker reads nothing and renews no lease. It still delivers the pieces that it has
 // rebuilt, because their segments may become unrecoverable before another worker has read them.
 func (worker *Worker) isSuspended() bool { return worker.Fitness.GetWorkShare() == 0 }
+
+// isThrottled reports whether the bandwidth limit delays the worker, so that another one would be no faster.
+func (worker *Worker) isThrottled() bool {
+	return worker.pacer.IsThrottled() && !worker.isSchedulerUnreachable.Load()
+}
 
 func (worker *Worker) getBandwidthLimit() int64 {
 	view, _ := worker.Fleet.GetView()

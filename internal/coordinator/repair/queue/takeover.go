@@ -32,8 +32,8 @@ const (
 // AgingRules are the inputs of AgeLeases.
 type AgingRules struct {
 	Policy *ranking.Policy
-	// BandwidthLimit is in bytes per second, or 0.
-	BandwidthLimit int64
+	// BandwidthLimit is in bytes per second, or 0. EmergencyLimit replaces it for an urgent segment, if it is higher.
+	BandwidthLimit, EmergencyLimit int64
 	// IsInTail is that of the scheduler's last response.
 	IsInTail bool
 }
@@ -65,8 +65,13 @@ func (queue *Queue) AgeLeases(elapsed time.Duration, rules AgingRules, now time.
 	for index := queue.leased.head; index != 0; index = queue.arena.entries[index].next {
 		leased := &queue.arena.entries[index]
 		held := queue.leases[leased.lease]
-		waitsForShard := held.commitCount > 0 && rules.Policy.GetRankPriority(leased.rank) != ranking.PriorityUrgent
-		if waitsForShard || held.isThrottled(rules.BandwidthLimit, now) {
+		isUrgent := rules.Policy.GetRankPriority(leased.rank) == ranking.PriorityUrgent
+		waitsForShard := held.commitCount > 0 && !isUrgent
+		bandwidthLimit := rules.BandwidthLimit
+		if isUrgent {
+			bandwidthLimit = max(bandwidthLimit, rules.EmergencyLimit)
+		}
+		if waitsForShard || held.isThrottled(bandwidthLimit, now) {
 			continue
 		}
 		leased.leaseAge += rules.scaleElapsed(leased, elapsed, urgentCount, held.isStalled)

@@ -108,6 +108,16 @@ func TestTakeoverFollowsRankAndBandwidthLimit(t *testing.T) {
 	}
 }
 
+func TestUrgentLeaseIsExemptOnlyForItsTimeAtTheEmergencyLimit(t *testing.T) {
+	queue := New(10, origin)
+	queue.Offer(newLargeItem(40))
+	queue.Lease(1, allRepairs, origin)
+	rules := AgingRules{BandwidthLimit: largeItemBytes / 10, EmergencyLimit: largeItemBytes}
+	if actual, expected := countSecondsUntilTakeover(queue, 2, rules), limitSharingFactor+9; actual != expected {
+		t.Errorf("takeover after %d s, expected %d", actual, expected)
+	}
+}
+
 func TestHolderKeepsItsLeaseUntilATakeoverStoresAPiece(t *testing.T) {
 	queue := New(10, origin)
 	item := newLargeItem(30)
