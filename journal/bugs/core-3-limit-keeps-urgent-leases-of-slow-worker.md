@@ -9,3 +9,4 @@ The exemption was also computed from the ordinary limit, although the emergency 
 Asking the control leader whether the limit is in use was rejected, because the expired leases use it up there.
 
 **Tests.** `TestUrgentRepairIsTakenOverFromAWorkerThatCannotUseTheLimit` fails without the first part. `TestUrgentLeaseIsExemptOnlyForItsTimeAtTheEmergencyLimit` covers the second.
+In the scenario, no segment was urgent 46 s after the second worker had started. The first takeover ended after 25 s.

@@ -147,42 +147,49 @@ func TestWorkerOnASlowLinkLeasesBatchesThatArriveInTime(t *testing.T) {
 	})
 }
 
-func TestSegmentsOfALostResponsePrecedeHealthierOnesThatHaveArrived(t *testing.T) {
+// isOrderLostWithFirstResponse repairs lowCount segments and a sixth as many healthier ones. The first response of shard 0 is
+// lost, and that of shard 1 is slow. It reports whether a healthier segment was committed before any of shard 0.
+func (cluster *virtualCluster) isOrderLostWithFirstResponse(lowCount int) bool {
+	const segmentSize = 1000
+	cluster.addSegments(lowCount, segmentSize, 36)
+	cluster.addSegments(lowCount/6, segmentSize, 40)
+	isHealthier := map[ids.SegmentID]bool{}
+	for _, added := range cluster.uploads[lowCount:] {
+		isHealthier[added.id] = true
+	}
+	var hasResponded [shardCount]atomic.Bool
+	cluster.coordinatorLink.roundTrip = 200 * time.Millisecond
+	cluster.coordinatorLink.getLeaseDuration = func(request *repairpb.LeaseSegmentsRequest) time.Duration {
+		if hasResponded[request.Shard].Swap(true) {
+			return 0
+		}
+		return []time.Duration{leaseTimeout, leaseTimeout * 3 / 4}[request.Shard]
+	}
+	var hasCommittedLostShard, isOrderLost atomic.Bool
+	cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
+		if request.Shard == 0 {
+			hasCommittedLostShard.Store(true)
+		}
+		for _, result := range request.Results {
+			if isHealthier[ids.SegmentID(result.SegmentId)] && !hasCommittedLostShard.Load() {
+				isOrderLost.Store(true)
+			}
+		}
+		return nil
+	})
+	time.Sleep(2 * time.Second) // Both shards report their work, so that the first batch has all of it.
+	cluster.startWorker()
+	cluster.waitUntil("a segment of shard 0 is committed", func(totals) bool { return hasCommittedLostShard.Load() })
+	return isOrderLost.Load()
+}
+
+func TestSegmentsOfALostResponsePrecedeHealthierOnesOfALargeBatch(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over 10 s with the race detector")
 	}
-	// The five lease loops start again with 64 segments each, which is fewer than lowCount.
-	const lowCount, healthierCount, segmentSize = 480, 80, 1000
 	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-		cluster.addSegments(lowCount, segmentSize, 36)
-		cluster.addSegments(healthierCount, segmentSize, 40)
-		isHealthier := map[ids.SegmentID]bool{}
-		for _, added := range cluster.uploads[lowCount:] {
-			isHealthier[added.id] = true
-		}
-		cluster.coordinatorLink.roundTrip = 200 * time.Millisecond
-		cluster.coordinatorLink.getLeaseDuration = func(request *repairpb.LeaseSegmentsRequest) time.Duration {
-			if request.MaxSegments < lowCount/shardCount {
-				return 0
-			}
-			return []time.Duration{leaseTimeout, leaseTimeout * 3 / 4}[request.Shard]
-		}
-		var hasCommittedLostShard, isOrderBroken atomic.Bool
-		cluster.setCommitHook(func(_ context.Context, request *repairpb.CommitResultsRequest) error {
-			if request.Shard == 0 {
-				hasCommittedLostShard.Store(true)
-			}
-			for _, result := range request.Results {
-				if isHealthier[ids.SegmentID(result.SegmentId)] && !hasCommittedLostShard.Load() {
-					isOrderBroken.Store(true)
-				}
-			}
-			return nil
-		})
-		time.Sleep(2 * time.Second) // Both shards report their work, so that the first batch has all of it.
-		cluster.startWorker()
-		cluster.waitUntil("a segment of shard 0 is committed", func(totals) bool { return hasCommittedLostShard.Load() })
-		if isOrderBroken.Load() {
+		// The five lease loops start again with 64 segments each, which is fewer than these.
+		if cluster.isOrderLostWithFirstResponse(480) {
 			t.Error("a segment with a health of 40 was committed before any of shard 0, expected those with 36 first")
 		}
 	})

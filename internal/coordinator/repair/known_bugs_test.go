@@ -80,3 +80,15 @@ func TestVeryLowBandwidthLimitHoldsInEveryWindow(t *testing.T) {
 		})
 	})
 }
+
+func TestSegmentsOfALostResponsePrecedeHealthierOnesOfASmallBatch(t *testing.T) {
+	bug := testcheck.KnownBug{Name: "rebuild-4", ExpectedError: errors.New("a healthier segment was first")}
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		testcheck.ExpectFailure(t, bug, func() error {
+			if cluster.isOrderLostWithFirstResponse(12) {
+				return bug.ExpectedError
+			}
+			return nil
+		})
+	})
+}
