@@ -166,7 +166,7 @@ func TestCanceledTicketRequestIsNoAnswerOfItsShard(t *testing.T) {
 		_, err := client.shared.repeatWithMemory(ctx, 0, memory, func(ctx context.Context) (*pb.BeginSegmentResponse, error) {
 			time.Sleep(timeout * 3 / 4)
 			cancel()
-			return callShard(ctx, client, 0, pb.MetadataClient.BeginSegment, &pb.BeginSegmentRequest{})
+			return nil, ctx.Err() // This is the error of acquireKeyPermit.
 		}, context.DeadlineExceeded)
 		if hasAnswered := client.shared.hasLateTicketWithin(0, timeout); hasAnswered || !errors.Is(err, context.Canceled) {
 			t.Errorf("the request ended with %v and counts as an answer: %t, expected context.Canceled and false", err, hasAnswered)
