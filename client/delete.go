@@ -150,12 +150,12 @@ func (client *Client) deleteByShard(
 			batchObjects := convertAll(batch, func(index int) *metadatapb.ObjectToDelete { return objects[index] })
 			permit := shardLimit.admitBatch(ctx, batchObjects)
 			tasks.Go(func() {
-				response, err := client.deleteBatch(ctx, bucket, batchObjects, permit)
+				batchResults, err := client.deleteWholeBatch(ctx, bucket, batchObjects, permit)
 				permit.finishBatch(err)
 				for batchIndex, index := range batch {
 					results[index].Err = err
-					if err == nil {
-						results[index] = convertDeletionResult(response, batchIndex)
+					if batchIndex < len(batchResults) {
+						results[index] = batchResults[batchIndex]
 					}
 				}
 			})
@@ -193,6 +193,27 @@ func (client *Client) beginBatch(
 			return pendingWrite{}, err
 		}
 	}
+}
+
+// deleteWholeBatch repeats deleteBatch for the objects that the shard has deferred. Its results are those of the
+// first objects, and its error concerns the others.
+func (client *Client) deleteWholeBatch(
+	ctx context.Context, bucket resolvedBucket, objects []*metadatapb.ObjectToDelete, permit *batchPermit,
+) (results []DeletionResult, err error) {
+	for len(results) < len(objects) {
+		permit.returnShared()
+		response, err := client.deleteBatch(ctx, bucket, objects[len(results):], permit)
+		if err != nil {
+			return results, err
+		}
+		for index, outcome := range response.GetOutcomes() {
+			if index > 0 && outcome == metadatapb.DeleteOutcome_DELETE_OUTCOME_DEFERRED {
+				break
+			}
+			results = append(results, convertDeletionResult(response, index))
+		}
+	}
+	return results, nil
 }
 
 // deleteBatch deletes objects of one shard.

@@ -66,6 +66,8 @@ type fakeCluster struct {
 	outdatedIDError error
 	// afterDelete, if set, runs after the next deletion and replaces its reply.
 	afterDelete func() error
+	// maxDeletionCount, unless 0, is the number of objects after which a deletion defers the others.
+	maxDeletionCount int
 	// onListRing runs at the start of ListRingNodes.
 	onListRing func()
 	// admitRequest, if set, runs before each call, and its error is the reply.

@@ -47,4 +47,16 @@ demoted, except in the seeds that check only safety. The other tests keep the fu
 seed 1042 of `TestGuaranteesHoldAcrossOverrides`. `TestGroupOfFiveSurvivesTwoLostDisksAtTheEndOfAnOutage` is its expected failure.
 With three replicas the same cost would follow from one disk, so they do not demote.
 
+**No small change removes that cost.** C may be the restarted voter, and may have forgotten anything. A and B can admit it alone only if C, D and E are no quorum, and those three can
+elect a leader alone only if they are one. Nobody can change the configuration in between, because that needs a quorum too. What remains is to let the empty A and B waive their votes.
+That is an override without an operator: it silently loses entries if C's disk is an old image too, where today the group waits and says why. It was not built.
+
+**The stall was the worse bug,** so the demotion stays.
+
+| | Without the demotion | With it |
+|---|---|---|
+| Faults needed | Two of five replicas are down, and a third process restarts, as in an upgrade or after a crash | Two of five are down for over 10 s, and two of the other three lose their disks before the demoted one has caught up |
+| Effect | Every such group stops until the zone returns | The group stops, as it would anyway while four replicas are missing, and stays so after the zone's return |
+| Remedy | Wait, or an override that cannot know what the zone holds | An override with all five, which loses nothing (`TestOverrideAfterTwoLostDisksBesideADemotedVoterLosesNoEntry`) |
+
 A restart in the first 12 s of an outage, two restarts at once, and a cold start with a dead member still wait.

@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -112,6 +114,35 @@ func testIdleConnectionsBlockNoAccount(t *testing.T, cluster *devtest.Cluster) {
 		testcheck.RequireNoError(t, other.newRequest(t, http.MethodHead, "", nil).Write(connection))
 		checkEqual(t, "status on an old connection", readStatus(t, connection), http.StatusOK)
 	}
+	t.Run("SharedAddress", func(t *testing.T) { testUnusedConnectionSurvivesAnOverloadFromItsAddress(t, cluster) })
+}
+
+func testUnusedConnectionSurvivesAnOverloadFromItsAddress(t *testing.T, cluster *devtest.Cluster) {
+	const maxConnections = 64
+	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(config *gateway.Config) {
+		config.MaxConnections = maxConnections
+		config.StallTimeout = time.Hour
+	}))
+	unusedConnection := f.dialGateway(t)
+	// The response to each request shows that the gateway has accepted the preceding connections.
+	for range maxConnections {
+		f.dialGateway(t)
+		connection := f.sendPrefix(t, f.newRequest(t, http.MethodHead, "", nil), nil, 0)
+		checkEqual(t, "status on a new connection", readStatus(t, connection), http.StatusOK)
+	}
+	bug := testcheck.KnownBug{Name: "gateway-idle-connections", ExpectedError: errors.New("the unused connection was evicted")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		writeError := f.newRequest(t, http.MethodHead, "", nil).Write(unusedConnection)
+		response, err := http.ReadResponse(bufio.NewReader(unusedConnection), nil)
+		if err != nil {
+			return errors.Join(bug.ExpectedError, writeError, err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%w: the status is %d", bug.ExpectedError, response.StatusCode)
+		}
+		return nil
+	})
 }
 
 // The gateway reads a document before it authenticates its request. Each interim status shows that it waits for one.

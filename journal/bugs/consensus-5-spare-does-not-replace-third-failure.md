@@ -7,4 +7,4 @@ A model that tested the product found it. After a zone of two had been replaced,
 **Fix.** A failed member counts only while it is reachable. The decision still needs the control group's quorum. Half of the remaining members that fail at once
 are still not replaced, because that looks like a partition. The manual says so.
 
-**Test.** `TestSpareReplacesAMemberAfterHalfHaveFailed`.
+**Test.** `TestSpareReplacesAMemberAfterHalfHaveFailed`. `TestSparesReplaceHalfOfTheMembers` is the expected failure of the remainder.

@@ -20,4 +20,4 @@ A client that shares its address with the overloading one is in the first row: i
 Two options were rejected by analysis. Charging idle connections to the share misses the unused ones, which have no account. Evicting the oldest of all would
 close the small pools of other accounts first.
 
-**Test.** `IdleConnectionsBlockNoAccount` in `internal/gateway`.
+**Test.** `IdleConnectionsBlockNoAccount` in `internal/gateway`. Its subtest `SharedAddress` is the expected failure of the first row.

@@ -21,4 +21,5 @@ Behind a load balancer, only the request tells them apart.
 
 **Cost.** A client learns of a certain refusal 2 s later.
 
-**Test.** `TestGateway/RefusalsAreDelayed`.
+**Test.** `TestGateway/RefusalsAreDelayed`. `TestRefusalsLeaveHalfOfTheProcessorsToAdmittedRequests` is the expected failure of the remainder. A delay that grows with the waiting refusals
+was not built: it would also lengthen a stop, and beyond 32,768 of them a gateway must answer at once anyway.

@@ -9,4 +9,7 @@ others once, by at most that time.
 
 **Test.** `TestShardsWithoutAWriteQuorumDelayAnotherOnlyOnce` fails without the fix.
 
+**Follow-up.** A model that read the fix saw that an urgent commit of such a shard waited behind all its others: 20 s behind ten commits of 2 s. Urgent commits now have
+their own permit (`TestUrgentCommitOfASlowShardWaitsForNoOtherCommit`). That was shown only in virtual time.
+
 **What remains.** Workers still rebuild the segments of such a shard, once each, and commit them when it returns.

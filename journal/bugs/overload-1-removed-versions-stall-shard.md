@@ -46,7 +46,12 @@ resumes there. So each deleted row is crossed about once, and later deletions jo
 
 A probe that ended after 64 short gaps left a ninth of the rows unknown, because the known gaps of earlier probes count as short. It now ends after 512.
 On separate processes, 900,000 versions that were deleted in random order within 55 s delayed another account by under 100 ms, also before this change.
-A restart during the last sixteenth of such deletions, or over about 5 million rows without a compaction, can still leave a longer seek.
+A start used to end each sample's probe after 32,000 steps, and after a restart near the end too few deletions remained to continue it. It now finishes those probes
+(`TestSeekDoesNotStepOverRowsWhoseDeletionARestartInterrupted`: 30,668 steps before, and under 2,036 after). A removed replica now returns its ranges' memory to the other groups
+(`TestRemovedReplicaReleasesItsDeletedRanges`). Both were shown only in the store.
+
+**Open.** Over about 5 million deletions without a compaction exceed the memory of the ranges, or at a restart the slots of the samples, and can leave one long seek.
+`TestSeekDoesNotStepOverDeletedRowsAtTheMemoryLimit` is expected to fail.
 
 **Tests.** `TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted`, `TestGetDoesNotStepOverEarlierValuesOfDeletedKey`, `TestSeekDoesNotStepOverRowsThatWereDeletedBeforeARestart`
 and `TestInsertionsAtOneEndKeepADeletedRange` count steps. `TestDeletedRangesHideNoRow` compares the results with a model. `TestApplyNeverChecksTheSegmentsOfLargeContent`

@@ -20,4 +20,4 @@ On separate processes with a stall every 10 s, four requests took 1.6, 2.5, 4.6 
 | Count received bytes as progress, and do not double | By analysis, a large request causes no reply until it has arrived |
 | Count acknowledged bytes too | By analysis, a proxy acknowledges them whether its next link is slow or stalled |
 
-**Test.** `TestFastRepliesLowerARaisedStallTimeout`.
+**Test.** `TestFastRepliesLowerARaisedStallTimeout`. `TestStallAfterThreeConsecutiveOnesIsDetectedQuickly` is the expected failure of the remainder.

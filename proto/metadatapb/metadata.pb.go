@@ -84,6 +84,9 @@ const (
 	DeleteOutcome_DELETE_OUTCOME_LOCKED              DeleteOutcome = 3
 	// The access key lacks the permission or the prefix.
 	DeleteOutcome_DELETE_OUTCOME_DENIED DeleteOutcome = 4
+	// The preceding objects had such large attributes that this one and all later ones were left as they are. The caller
+	// repeats them with a new ticket. The first object is never deferred. From feature version 5 on.
+	DeleteOutcome_DELETE_OUTCOME_DEFERRED DeleteOutcome = 5
 )
 
 // Enum value maps for DeleteOutcome.
@@ -94,6 +97,7 @@ var (
 		2: "DELETE_OUTCOME_PRECONDITION_FAILED",
 		3: "DELETE_OUTCOME_LOCKED",
 		4: "DELETE_OUTCOME_DENIED",
+		5: "DELETE_OUTCOME_DEFERRED",
 	}
 	DeleteOutcome_value = map[string]int32{
 		"DELETE_OUTCOME_DELETED":             0,
@@ -101,6 +105,7 @@ var (
 		"DELETE_OUTCOME_PRECONDITION_FAILED": 2,
 		"DELETE_OUTCOME_LOCKED":              3,
 		"DELETE_OUTCOME_DENIED":              4,
+		"DELETE_OUTCOME_DEFERRED":            5,
 	}
 )
 
@@ -4240,13 +4245,14 @@ const file_metadatapb_metadata_proto_rawDesc = "" +
 	"\x15HOLDER_STATUS_HEALTHY\x10\x00\x12\x1d\n" +
 	"\x19HOLDER_STATUS_RETRIEVABLE\x10\x01\x12\x19\n" +
 	"\x15HOLDER_STATUS_OFFLINE\x10\x02\x12\x16\n" +
-	"\x12HOLDER_STATUS_LOST\x10\x03*\xa7\x01\n" +
+	"\x12HOLDER_STATUS_LOST\x10\x03*\xc4\x01\n" +
 	"\rDeleteOutcome\x12\x1a\n" +
 	"\x16DELETE_OUTCOME_DELETED\x10\x00\x12\x1c\n" +
 	"\x18DELETE_OUTCOME_NOT_FOUND\x10\x01\x12&\n" +
 	"\"DELETE_OUTCOME_PRECONDITION_FAILED\x10\x02\x12\x19\n" +
 	"\x15DELETE_OUTCOME_LOCKED\x10\x03\x12\x19\n" +
-	"\x15DELETE_OUTCOME_DENIED\x10\x042\x86\x12\n" +
+	"\x15DELETE_OUTCOME_DENIED\x10\x04\x12\x1b\n" +
+	"\x17DELETE_OUTCOME_DEFERRED\x10\x052\x86\x12\n" +
 	"\bMetadata\x12c\n" +
 	"\fBeginSegment\x12(.nimbara.metadata.v1.BeginSegmentRequest\x1a).nimbara.metadata.v1.BeginSegmentResponse\x12l\n" +
 	"\x0fSelectMoreNodes\x12+.nimbara.metadata.v1.SelectMoreNodesRequest\x1a,.nimbara.metadata.v1.SelectMoreNodesResponse\x12f\n" +

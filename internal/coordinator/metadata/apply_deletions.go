@@ -1,15 +1,22 @@
 package metadata
 
 import (
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/proto/metadatapb"
 	"github.com/nimbara/nimbara/proto/shardpb"
 )
+
+// maxDeletionReadSize bounds the version rows that one entry reads, and so those that it moves between the tables, to
+// about 50 ms. Only the rows of objects with several kilobytes of attributes reach it.
+const maxDeletionReadSize = 6 << 20
 
 // deletionResult is the result for one target of a shardpb.DeleteObjects.
 type deletionResult struct {
 	outcome metadatapb.DeleteOutcome
 	// markerID is the version ID of the delete marker that was added or deleted, if any.
 	markerID string
+	// readSize is keyVersions.readSize.
+	readSize int
 }
 
 func (apply *applier) deleteObjects(
@@ -17,11 +24,17 @@ func (apply *applier) deleteObjects(
 ) (*shardpb.Result, error) {
 	targetCount := len(command.GetTargets())
 	result := &shardpb.Result{Outcomes: make([]byte, targetCount)}
+	readSize := 0
 	for index, target := range command.GetTargets() {
+		if readSize > maxDeletionReadSize && apply.featureVersion >= feature.Version5 {
+			result.Outcomes[index] = byte(metadatapb.DeleteOutcome_DELETE_OUTCOME_DEFERRED)
+			continue
+		}
 		deletion, err := apply.deleteObject(mutation, target)
 		if err != nil {
 			return nil, err
 		}
+		readSize += deletion.readSize
 		result.Outcomes[index] = byte(deletion.outcome)
 		if deletion.markerID == "" {
 			continue
@@ -44,7 +57,9 @@ func (apply *applier) deleteObject(
 	if err != nil {
 		return deletionResult{}, err
 	}
-	return writer.deleteTarget(target)
+	deletion, err := writer.deleteTarget(target)
+	deletion.readSize = writer.readSize
+	return deletion, err
 }
 
 func (writer *versionWriter) deleteTarget(target *shardpb.DeleteObjects_Target) (deletionResult, error) {

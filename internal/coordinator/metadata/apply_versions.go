@@ -3,6 +3,7 @@ package metadata
 import (
 	"encoding/binary"
 
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
@@ -24,10 +25,13 @@ func (apply *applier) newVersionWriter(mutation *shardpb.Mutation, key string) (
 	if err != nil {
 		return nil, err
 	}
-	versions, err := readKeyVersions(apply.store, getBucket(mutation), key)
-	return &versionWriter{
-		keyVersions: versions, apply: apply, mutation: mutation, configuration: configuration,
-	}, err
+	isBatch := mutation.GetDeleteObjects() != nil || mutation.GetExpireVersions() != nil
+	versions := keyVersions{
+		store: apply.store, bucket: getBucket(mutation), key: key,
+		hasOpaqueMaps: isBatch && apply.featureVersion >= feature.Version5,
+	}
+	writer := &versionWriter{keyVersions: versions, apply: apply, mutation: mutation, configuration: configuration}
+	return writer, writer.loadCurrent()
 }
 
 func (writer *versionWriter) isVersioned() bool {

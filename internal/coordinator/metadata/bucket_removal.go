@@ -80,7 +80,7 @@ func (apply *applier) deleteBucketObjects(bucket ids.BucketID) (isDone bool, err
 // purgeVersion deletes a row of tableObject or tableArchive, and its content without retention. It keeps the
 // archive's index exact, because an override can end the purge at any row.
 func (apply *applier) purgeVersion(raw rawRow) error {
-	row, err := decodeRow[shardpb.ObjectRow](raw.key, raw.value)
+	row, err := decodeObjectWithoutAttributes(raw.key, raw.value)
 	if err != nil {
 		return err
 	}

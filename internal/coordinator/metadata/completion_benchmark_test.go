@@ -83,6 +83,11 @@ func BenchmarkCompletionOfMostParts(b *testing.B) {
 	}
 	mutation := shard.newCompletion("key", uploadID, numbers...)
 	mutation.HealthCheckedAt = int64(shard.GetTime())
+	benchmarkMutation(b, shard, mutation)
+}
+
+// benchmarkMutation applies mutation to a flushed copy of the rows of shard, and commits nothing.
+func benchmarkMutation(b *testing.B, shard *testShard, mutation *shardpb.Mutation) {
 	command, err := proto.Marshal(&shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}})
 	shard.expectError(err, nil)
 

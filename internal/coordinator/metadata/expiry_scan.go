@@ -116,7 +116,7 @@ func (view expiryView) getNoncurrentAge(row, successor *shardpb.ObjectRow) lifec
 func (scan *ExpiryScan) evaluateRow(view expiryView, raw rawRow) (*shardpb.ExpireVersions_Target, error) {
 	_, key := parseName(raw.key)
 	if raw.key[0] == tableUpload {
-		row, err := decodeRow[shardpb.UploadRow](raw.key, raw.value)
+		row, err := decodeUploadWithoutAttributes(raw.key, raw.value)
 		upload := row.GetUpload()
 		age := view.getAge(upload.GetCreatedUnixNanos(), getIDTime(upload.GetUploadId()))
 		if err != nil || !scan.policy.IsUploadExpired(key, age) {

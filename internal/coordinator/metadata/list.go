@@ -8,7 +8,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/replication/kv"
 	"github.com/nimbara/nimbara/proto/metadatapb"
-	"github.com/nimbara/nimbara/proto/shardpb"
 )
 
 // ListQuery selects one page of the keys of a shard or of MergeShards, with the semantics
@@ -41,10 +40,9 @@ func (query ListQuery) listObjectRows(store kv.Reader, start []byte) (*metadatap
 		store,
 		start,
 		func(key string, rowKey, value []byte) error {
-			row, err := decodeRow[shardpb.ObjectRow](rowKey, value)
+			row, err := decodeObjectWithoutAttributes(rowKey, value)
 			if err == nil {
 				row.Object.Key = key
-				row.Object.Attributes = nil
 				response.Objects = append(response.Objects, row.GetObject())
 			}
 			return err
@@ -66,10 +64,9 @@ func ListUploads(store kv.Reader, query ListQuery, startAfterUploadID []byte) (*
 		store,
 		start,
 		func(key string, rowKey, value []byte) error {
-			row, err := decodeRow[shardpb.UploadRow](rowKey, value)
+			row, err := decodeUploadWithoutAttributes(rowKey, value)
 			if err == nil {
 				row.Upload.Key = key
-				row.Upload.Attributes = nil
 				response.Uploads = append(response.Uploads, row.GetUpload())
 			}
 			return err

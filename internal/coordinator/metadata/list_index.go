@@ -3,8 +3,6 @@ package metadata
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/objecterror"
 	"github.com/nimbara/nimbara/internal/replication/kv"
@@ -18,42 +16,18 @@ var ListingIndex = &kv.Index{
 	AppendValue: appendListedFields,
 }
 
-// The field numbers of shardpb.ObjectRow.Object and metadatapb.Object.Attributes.
-const (
-	objectField     protowire.Number = 1
-	attributesField protowire.Number = 7
-)
-
 // appendListedFields reduces a shardpb.ObjectRow to its object, without the attributes.
 func appendListedFields(buffer, key, value []byte) []byte {
 	if key[0] != tableObject && key[0] != tableArchive {
 		return append(buffer, value...)
 	}
 	_, objectRecord, _ := cutField(value, objectField)
-	_, _, tagSize := protowire.ConsumeTag(objectRecord)
-	object, objectSize := protowire.ConsumeBytes(objectRecord[max(tagSize, 0):])
-	if objectSize < 0 {
+	object := parseMessageRecord(objectRecord)
+	if object == nil {
 		return append(buffer, value...) // A listing reports the malformed row.
 	}
 	before, _, after := cutField(object, attributesField)
-	buffer = protowire.AppendTag(buffer, objectField, protowire.BytesType)
-	buffer = protowire.AppendVarint(buffer, uint64(len(before)+len(after)))
-	return append(append(buffer, before...), after...)
-}
-
-// cutField slices message around the first record of field. Without one, before is message.
-func cutField(message []byte, field protowire.Number) (before, record, after []byte) {
-	for offset := 0; offset < len(message); {
-		number, _, size := protowire.ConsumeField(message[offset:])
-		if size < 0 {
-			break
-		}
-		if number == field {
-			return message[:offset], message[offset : offset+size], message[offset+size:]
-		}
-		offset += size
-	}
-	return message, nil, nil
+	return appendObjectRecord(buffer, before, after)
 }
 
 // MergeShards returns the store of a listing of several shards, out of shardCount. It iterates only

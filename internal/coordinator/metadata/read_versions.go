@@ -23,11 +23,34 @@ type keyVersions struct {
 	key    string
 	// current is nil if the key has no current row.
 	current *shardpb.ObjectRow
+	// hasOpaqueMaps selects decodeObjectWithOpaqueMaps.
+	hasOpaqueMaps bool
+	// readSize sums the version rows that have been read.
+	readSize int
 }
 
 func readKeyVersions(store kv.Reader, bucket ids.BucketID, key string) (keyVersions, error) {
-	current, err := readRow[shardpb.ObjectRow](store, makeObjectKey(bucket, key))
-	return keyVersions{store: store, bucket: bucket, key: key, current: current}, err
+	versions := keyVersions{store: store, bucket: bucket, key: key}
+	err := versions.loadCurrent()
+	return versions, err
+}
+
+func (versions *keyVersions) loadCurrent() (err error) {
+	versions.current, err = versions.readVersionRow(makeObjectKey(versions.bucket, versions.key))
+	return err
+}
+
+func (versions *keyVersions) readVersionRow(rowKey []byte) (*shardpb.ObjectRow, error) {
+	value, found, err := versions.store.Get(rowKey)
+	versions.readSize += len(value)
+	switch {
+	case err != nil || !found:
+		return nil, err
+	case versions.hasOpaqueMaps:
+		return decodeObjectWithOpaqueMaps(rowKey, value)
+	default:
+		return decodeRow[shardpb.ObjectRow](rowKey, value)
+	}
 }
 
 // hasVersionID accepts a nil row. A version from before its bucket was versioned stores no ID.
@@ -44,7 +67,7 @@ func (versions *keyVersions) findVersion(id string) (*shardpb.ObjectRow, error) 
 	if err != nil || !isArchived {
 		return nil, err
 	}
-	row, err := readRow[shardpb.ObjectRow](versions.store, makeArchiveKey(versions.bucket, versions.key, sequence))
+	row, err := versions.readVersionRow(makeArchiveKey(versions.bucket, versions.key, sequence))
 	if id != "" && !hasVersionID(row, id) {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func CountObjects(ctx context.Context, store kv.Reader, yielder *processlimit.Yi
 		return 0, err
 	}
 	err = kv.ScanPrefix(store, []byte{tableArchive}, func(key, value []byte) error {
-		row, err := decodeRow[shardpb.ObjectRow](key, value)
+		row, err := decodeObjectWithoutAttributes(key, value)
 		if err != nil {
 			return err
 		}

@@ -138,10 +138,14 @@ func (apply *applier) runTimer(timer rawRow) (isDone bool, err error) {
 }
 
 func (apply *applier) expireUpload(timer rawRow) (isDone bool, err error) {
-	upload, err := readRow[shardpb.UploadRow](apply.store, timer.value)
+	value, found, err := apply.store.Get(timer.value)
+	if err != nil || !found {
+		return true, err
+	}
+	upload, err := decodeUploadWithoutAttributes(timer.value, value)
 	expiresAt := extendExpiry(upload.GetExpiresAt(), upload.GetActiveAt(), apply.sweep.GetUploadGraceNanos())
 	expiresAt = max(expiresAt, int64(apply.uploadGraceEnd))
-	if err != nil || upload == nil || apply.postponeTimer(timer, expiresAt) {
+	if err != nil || apply.postponeTimer(timer, expiresAt) {
 		return true, err
 	}
 	bucket, _ := parseName(timer.value)

@@ -31,7 +31,7 @@ func ScanUnfinishedUploads(store kv.Reader, visit func(UnfinishedUpload) error) 
 		return err
 	}
 	return kv.ScanPrefix(store, []byte{tableUpload}, func(key, value []byte) error {
-		row, err := decodeRow[shardpb.UploadRow](key, value)
+		row, err := decodeUploadWithoutAttributes(key, value)
 		if err != nil {
 			return err
 		}

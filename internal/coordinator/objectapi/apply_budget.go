@@ -2,6 +2,7 @@ package objectapi
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
@@ -23,6 +24,9 @@ const (
 	bulkRowIncrement       = 16
 	// bulkProposalTimeout exceeds the time in which a leader without a quorum fails its proposals.
 	bulkProposalTimeout = 30 * time.Second
+	// A proposal that takes maxQuorumWait although apply keeps up awaits a quorum. It then leaves the bulk budget to
+	// the other shards.
+	maxQuorumWait = time.Second
 )
 
 // newApplyBudgets returns a semaphore of rows for each shard. A shard applies its entries in order, and its reads
@@ -71,7 +75,14 @@ func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mut
 		if err != nil {
 			return nil, err
 		}
-		defer bulkGrant.Release()
+		releaseBulkGrant := sync.OnceFunc(bulkGrant.Release)
+		defer releaseBulkGrant()
+		quorumTimer := time.AfterFunc(maxQuorumWait, func() {
+			if scope.isApplyBehind != nil && !scope.isApplyBehind() {
+				releaseBulkGrant()
+			}
+		})
+		defer quorumTimer.Stop()
 	}
 	// The shard applies the entry even if its caller leaves, so the budgets stay held.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bulkProposalTimeout)

@@ -107,3 +107,29 @@ func TestBulkMutationsSlowDownWhileApplyIsBehind(t *testing.T) {
 		expectProposals(requestCount + 2)
 	})
 }
+
+func TestShardWithoutAWriteQuorumReturnsTheBulkBudget(t *testing.T) {
+	for _, isBehind := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			bulkBudget := fairshare.NewSemaphore(1)
+			var requests sync.WaitGroup
+			defer requests.Wait()
+			resumed := make(chan struct{})
+			defer close(resumed)
+			shards := []*blockedShard{{resumed: resumed}, {resumed: resumed}}
+			for _, shard := range shards {
+				target := scope{
+					group: shard, applyBudget: newApplyBudgets(1)[0], bulkBudget: bulkBudget, isApplyBehind: func() bool { return isBehind },
+				}
+				deletion := &shardpb.DeleteObjects{Targets: make([]*shardpb.DeleteObjects_Target, 2)}
+				mutation := &shardpb.Mutation{Operation: &shardpb.Mutation_DeleteObjects{DeleteObjects: deletion}}
+				requests.Go(func() { _, _ = proposeUntilUnsealed(t.Context(), target, mutation) })
+				synctest.Wait()
+			}
+			time.Sleep(2 * maxQuorumWait)
+			if isProposed := shards[1].proposalCount.Load() == 1; isProposed == isBehind {
+				t.Errorf("the second shard has its deletion: %t, expected %t", isProposed, !isBehind)
+			}
+		})
+	}
+}

@@ -156,7 +156,9 @@ type scope struct {
 	group replication.Group
 	// applyBudget and sequencer are those of shard, and bulkBudget the server's. They are set for a customer's request.
 	applyBudget, bulkBudget *fairshare.Semaphore
-	sequencer               *writeorder.Sequencer
+	// isApplyBehind is Config.IsApplyBehind.
+	isApplyBehind func() bool
+	sequencer     *writeorder.Sequencer
 	// authorizer is set for a customer's request on keys.
 	authorizer Authorizer
 	// configuration is that of the bucket in the local control replica, and is set with authorizer.
@@ -187,7 +189,8 @@ func (server *Server) authorizeShard(
 	return scope{
 		account: identity.GetAccountID(), identity: identity, bucket: ids.BucketID(bucketID),
 		shard: ids.ShardID(shard), group: group, applyBudget: server.applyBudgets[shard], bulkBudget: server.bulkBudget,
-		sequencer: &server.sequencers[shard],
+		isApplyBehind: server.config.IsApplyBehind,
+		sequencer:     &server.sequencers[shard],
 	}, err
 }
 

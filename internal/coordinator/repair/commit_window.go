@@ -47,12 +47,14 @@ type admissionQueue struct {
 // shardCommits is the state of one shard in the commitWindow.
 type shardCommits struct {
 	// isSlow is set from when a commit exceeds maxCommitAge until one succeeds within it. The shard's commits then hold
-	// slowPermit instead of a part of the window, so they delay no other shard.
-	isSlow     atomic.Bool
-	slowPermit chan struct{}
+	// slowPermit, or urgentSlowPermit, instead of a part of the window, so they delay no other shard.
+	isSlow                       atomic.Bool
+	slowPermit, urgentSlowPermit chan struct{}
 }
 
-func newShardCommits() *shardCommits { return &shardCommits{slowPermit: make(chan struct{}, 1)} }
+func newShardCommits() *shardCommits {
+	return &shardCommits{slowPermit: make(chan struct{}, 1), urgentSlowPermit: make(chan struct{}, 1)}
+}
 
 func newCommitWindow() *commitWindow {
 	processorCount := runtime.GOMAXPROCS(0)
@@ -81,12 +83,16 @@ func (window *commitWindow) admitCommit(
 	// An earlier commit may have exceeded maxCommitAge during that wait.
 	if shard.isSlow.Load() {
 		releaseWindow()
+		permit := shard.slowPermit
+		if isUrgent {
+			permit = shard.urgentSlowPermit
+		}
 		select {
-		case shard.slowPermit <- struct{}{}:
+		case permit <- struct{}{}:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		releasePermit = func() { <-shard.slowPermit }
+		releasePermit = func() { <-permit }
 	}
 	timer := time.AfterFunc(maxCommitAge, func() {
 		shard.isSlow.Store(true)

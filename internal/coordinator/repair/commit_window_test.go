@@ -141,3 +141,27 @@ func TestShardsWithoutAWriteQuorumDelayAnotherOnlyOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestUrgentCommitOfASlowShardWaitsForNoOtherCommit(t *testing.T) {
+	const commitDuration = 2 * maxCommitAge
+	synctest.Test(t, func(t *testing.T) {
+		window := newCommitWindow()
+		shard := newShardCommits()
+		shard.isSlow.Store(true)
+		for range 10 {
+			go func() {
+				if leave, err := window.admitCommit(t.Context(), shard, segmentsPerEntry, false); err == nil {
+					leave(poll.SleepFor(t.Context(), commitDuration) == nil)
+				}
+			}()
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		leave, err := window.admitCommit(t.Context(), shard, 1, true)
+		testcheck.RequireNoError(t, err)
+		leave(false)
+		if delay := time.Since(startedAt); delay > 0 {
+			t.Errorf("the urgent commit waited %s, expected no wait", delay)
+		}
+	})
+}

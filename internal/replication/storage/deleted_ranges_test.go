@@ -80,14 +80,22 @@ func TestSeekDoesNotStepOverRowsThatEarlierEntriesDeleted(t *testing.T) {
 
 // deleteRows creates the rows from index 1000 on, and deletes them in batches. order is a permutation of their offsets.
 func deleteRows(t *testing.T, store *GroupStore, order []int) {
+	createRows(t, store, len(order))
+	deleteOffsets(t, store, order)
+}
+
+func createRows(t *testing.T, store *GroupStore, rowCount int) {
 	commitTransaction(t, store, func(transaction *Transaction) {
-		for offset := range order {
+		for offset := range rowCount {
 			transaction.Set(formatVersionKey(1000+offset), nil)
 		}
 	})
 	// The snapshot keeps the deleted rows from being dropped, as an older table with their values does.
 	snapshot := store.database.NewSnapshot()
 	t.Cleanup(func() { testcheck.RequireNoError(t, snapshot.Close()) })
+}
+
+func deleteOffsets(t *testing.T, store *GroupStore, order []int) {
 	for batch := range slices.Chunk(order, 1000) {
 		commitTransaction(t, store, func(transaction *Transaction) {
 			for _, offset := range batch {
@@ -129,6 +137,34 @@ func TestSeekDoesNotStepOverRowsThatWereDeletedBeforeARestart(t *testing.T) {
 		}
 		transaction.Delete(revived)
 	})
+	expectShortSeek(t, store)
+}
+
+// The samples are the first keys, and the last deletions are too few for a probe.
+func TestSeekDoesNotStepOverRowsWhoseDeletionARestartInterrupted(t *testing.T) {
+	const rowCount, stride = 4 * deletionsPerSample, 200
+	var earlyOffsets, lateOffsets []int
+	for offset := range rowCount {
+		if offset%stride == 0 {
+			lateOffsets = append(lateOffsets, offset)
+		} else {
+			earlyOffsets = append(earlyOffsets, offset)
+		}
+	}
+	for index := range len(earlyOffsets) / deletionsPerSample {
+		sampleIndex := (index+1)*deletionsPerSample - 1
+		earlyOffsets[index], earlyOffsets[sampleIndex] = earlyOffsets[sampleIndex], earlyOffsets[index]
+	}
+	fileSystem := vfs.NewCrashableMem()
+	state := openTestState(t, fileSystem)
+	createReplicas(t, state)
+	createRows(t, state.GetGroup(1), rowCount)
+	deleteOffsets(t, state.GetGroup(1), earlyOffsets)
+	_, err := state.Flush()
+	testcheck.RequireNoError(t, err)
+
+	store := openTestState(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})).GetGroup(1)
+	deleteOffsets(t, store, lateOffsets)
 	expectShortSeek(t, store)
 }
 
@@ -206,6 +242,17 @@ func TestDeletedRangesOfAllGroupsHaveAMemoryLimit(t *testing.T) {
 	if store.deletedRangeBytes > minGroupRangeBytes || !hasLongest {
 		t.Errorf("the ranges have %d bytes, and the longest: %v; expected at most %d bytes with it",
 			store.deletedRangeBytes, hasLongest, minGroupRangeBytes)
+	}
+}
+
+func TestRemovedReplicaReleasesItsDeletedRanges(t *testing.T) {
+	store := openTestGroup(t)
+	commitTransaction(t, store, func(transaction *Transaction) {
+		transaction.deletedRanges.addRange(newKeyRange([]byte("key"), minDeletedRowCount))
+	})
+	testcheck.RequireNoError(t, store.state.Install(Replacement{Group: store.group, Tombstone: &pb.Configuration{}}))
+	if byteCount := store.state.deletedRangeBytes.Load(); byteCount != 0 {
+		t.Errorf("the ranges of all groups have %d bytes, expected 0", byteCount)
 	}
 }
 

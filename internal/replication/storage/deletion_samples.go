@@ -65,8 +65,12 @@ func (s *GroupStore) loadDeletedRanges() error {
 		if !bytes.HasPrefix(key, encodePrefix(transaction.generation)) {
 			continue
 		}
-		transaction.deletedRanges.resumeKey = nil
-		if err := transaction.probeDeletedRange(key); err != nil {
+		// The remaining deletions may be too few to finish a probe.
+		err := transaction.probeDeletedRange(key)
+		for err == nil && transaction.deletedRanges.resumeKey != nil {
+			err = transaction.probeDeletion(key)
+		}
+		if err != nil {
 			return fmt.Errorf("find the deleted rows of group %s: %w", s.group, err)
 		}
 	}

@@ -50,6 +50,7 @@ func (s *GroupStore) replaceRecord(record *pb.ReplicaRecord) (previous *pb.Repli
 	previous = s.record
 	s.record = record
 	s.generation.Store(record.Generation)
+	s.keepDeletedRanges(&deletedRanges{}) // The ranges of the previous generation count toward maxTotalRangeBytes.
 	return previous
 }
 

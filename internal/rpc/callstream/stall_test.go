@@ -3,6 +3,7 @@ package callstream
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -95,6 +96,30 @@ func TestFastRepliesLowerARaisedStallTimeout(t *testing.T) {
 				t.Fatalf("stall %d was not detected after %s", index, minStallTimeout)
 			}
 		}
+	})
+}
+
+func TestStallAfterThreeConsecutiveOnesIsDetectedQuickly(t *testing.T) {
+	testcheck.SerializeVirtualTimers(t)
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for index := range 3 {
+			testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+			if !f.detectsStallWithin(t.Context(), maxStallTimeout) {
+				t.Fatalf("stall %d was not detected after %s", index, maxStallTimeout)
+			}
+		}
+		for range 30 {
+			testcheck.RequireNoError(t, f.checkEcho(t.Context(), "key", "account"))
+			time.Sleep(time.Second)
+		}
+		bug := testcheck.KnownBug{Name: "refusals-4", ExpectedError: errors.New("the timeout is still raised after 30 s of replies")}
+		testcheck.ExpectFailure(t, bug, func() error {
+			if !f.detectsStallWithin(t.Context(), minStallTimeout) {
+				return bug.ExpectedError
+			}
+			return nil
+		})
 	})
 }
 

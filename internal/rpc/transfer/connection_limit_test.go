@@ -2,13 +2,17 @@ package transfer_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/transfer"
@@ -92,5 +96,36 @@ func TestSlowHoldersKeepNoConnectionFromTheirSubstitutes(t *testing.T) {
 			})
 		}
 		downloads.Wait()
+	})
+}
+
+// The two sets of holders stand for segments on different nodes of a fleet that is far larger than the pool.
+func TestRepeatedReadsNeedNoHandshakesWithFewDescriptors(t *testing.T) {
+	runWithFleet(t, ids.TotalPieces, []nodeProfile{fastProfile}, func(t *testing.T, cluster *testFleet) {
+		stored := cluster.storeSegment(30 << 10)
+		readTwice := func(maxConnections int, dialError error) error {
+			var dialCount atomic.Int64
+			dialNode := func(ctx context.Context, network, address string) (net.Conn, error) {
+				dialCount.Add(1)
+				return cluster.network.dialNode(ctx, network, address)
+			}
+			config := cluster.newSchedulerConfig(nil)
+			config.Pool = piecerpc.NewPool(piecerpc.PoolConfig{Dial: dialNode, MaxConnections: maxConnections})
+			t.Cleanup(config.Pool.Close)
+			scheduler := transfer.NewScheduler(config)
+			for range 2 {
+				dialCount.Store(0)
+				for holders := range slices.Chunk(cluster.holders[:2*ids.RequiredPieces], ids.RequiredPieces) {
+					timeReads(t, scheduler, foreground, stored.newReads(holders, ids.RequiredPieces)...)
+				}
+			}
+			if dialCount.Load() > 0 {
+				return fmt.Errorf("%d dials, expected none: %w", dialCount.Load(), dialError)
+			}
+			return nil
+		}
+		testcheck.RequireNoError(t, readTwice(2*ids.TotalPieces, errors.New("the pool has enough descriptors")))
+		bug := testcheck.KnownBug{Name: "few-descriptors", ExpectedError: errors.New("repeated reads wait for handshakes")}
+		testcheck.ExpectFailure(t, bug, func() error { return readTwice(ids.RequiredPieces+1, bug.ExpectedError) })
 	})
 }

@@ -1,12 +1,10 @@
 package metadata
 
 import (
-	"errors"
-	"fmt"
+	"bytes"
 	"strings"
 	"testing"
 
-	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/versionid"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -51,12 +49,12 @@ func TestBatchDeletionRewritesFewLargeRows(t *testing.T) {
 		command.Targets = append(command.Targets,
 			&shardpb.DeleteObjects_Target{Key: "key"}, &shardpb.DeleteObjects_Target{Key: "key", VersionId: versionid.Null})
 	}
-	shard.expectMutation(deletion, nil)
-	bug := testcheck.KnownBug{Name: "batch-deletion-rewrites-large-rows", ExpectedError: errors.New("one entry writes too much")}
-	testcheck.ExpectFailure(t, bug, func() error {
-		if meter.writtenSize > maxSize {
-			return fmt.Errorf("it wrote %d bytes, expected at most %d: %w", meter.writtenSize, maxSize, bug.ExpectedError)
-		}
-		return nil
-	})
+	outcomes := shard.expectMutation(deletion, nil).GetOutcomes()
+	if meter.writtenSize > maxSize {
+		t.Errorf("one entry wrote %d bytes, expected at most %d", meter.writtenSize, maxSize)
+	}
+	deferred := []byte{byte(metadatapb.DeleteOutcome_DELETE_OUTCOME_DEFERRED)}
+	if performed := bytes.TrimRight(outcomes, string(deferred)); len(performed) == 0 || len(bytes.Trim(performed, "\x00")) > 0 {
+		t.Errorf("the outcomes are %v, expected deletions and then only deferrals", outcomes)
+	}
 }
