@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -115,6 +116,13 @@ func testSlowCopyKeepsItsConnectionAlive(t *testing.T, cluster *devtest.Cluster)
 	}
 	f.put(t, "contended", nil)
 	f.checkStatus(t, f.newRequest(t, http.MethodDelete, uploadPath, nil), http.StatusNoContent)
+	bug := testcheck.KnownBug{Name: "K57", ExpectedError: errors.New("a copy transfers its content, so it waits for the nodes")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if len(succeeding) == 0 {
+			return bug.ExpectedError
+		}
+		return nil
+	})
 
 	resumeNodes()
 	checkEqual(t, "outcome of the copy", <-succeeding, computeETag(content))

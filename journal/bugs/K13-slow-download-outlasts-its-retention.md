@@ -9,6 +9,8 @@ s3cmd then [join two versions](witness-2-overwrite-mixes-downloaded-versions.md)
 segments would not do, because one segment can take longer than that. Renewals end once the nodes are expected to have purged the pieces. It needs feature version 5.
 The first period is unchanged, for the gateways of v0.4.0.
 
+On separate processes, a client read an overwritten object of 600 KiB at 100 B/s, beyond its period of 20 minutes. It received 229 kB before, and now all of it.
+
 **Open.** After a network fault or a restart of the gateway, the resumed request equals that of a client that wants only this range of the new version, so no server can
 refuse it. `TestGateway/*/ResumedDownloadKeepsItsVersion` is expected to fail. The deletion of the bucket, the purge, and a client that reads nothing for 30 s still end a response.
 
