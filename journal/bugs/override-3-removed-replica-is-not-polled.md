@@ -9,8 +9,8 @@ member's old replica. The two excluded voters later started, polled only each ot
 
 **Fix.** From feature version 3, the removal of a lost replica lists its member as absent, so a cold start polls it.
 
-Before that version is active the case remains, as seed 1102948 shows in a simulated group at version 1.
+**Sibling (K10).** A configuration that an earlier version wrote lacks that entry. So a cold start of a group with fewer voters than are assigned to it also polls the assigned ones.
 
-**Cost.** A cold start between the two changes waits for that member, as one before or after them does. The case was not reproduced on separate processes.
+**Cost.** A cold start between the two changes waits for that member, as one before or after them does. So does one while the replica count is being raised. The case was not reproduced on separate processes.
 
-**Test.** `TestExcludedMembersPollTheMemberWhoseLostReplicaTheyHaveRemoved` scripts the scenario, and fails without the fix. An earlier test replayed the seed, which stopped reaching the bug at 4af948b6.
+**Test.** `TestExcludedMembersPollTheMemberWhoseLostReplicaTheyHaveRemoved` scripts the scenario with both configurations, and fails without either fix. An earlier test replayed the seed, which stopped reaching the bug at 4af948b6.

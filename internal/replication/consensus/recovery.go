@@ -190,8 +190,12 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 		return g.listOtherMembers(configuration, slices.DeleteFunc(g.node.listMemberNames(), isIgnored))
 	default:
 		isUnneeded := func(member string) bool { return !g.mayGetReplica(member) || isIgnored(member) }
-		absentMembers := slices.DeleteFunc(slices.Clone(configuration.AbsentMembers), isUnneeded)
-		return g.listOtherMembers(configuration, absentMembers)
+		absentMembers := slices.Clone(configuration.AbsentMembers)
+		// A configuration from below feature.Version3 does not list the member whose lost replica it has removed.
+		if assignedVoters := g.node.getAssignedVoters(g.id); countVoters(configuration) < len(assignedVoters) {
+			absentMembers = append(absentMembers, assignedVoters...)
+		}
+		return g.listOtherMembers(configuration, slices.DeleteFunc(absentMembers, isUnneeded))
 	}
 }
 

@@ -49,6 +49,12 @@ func TestOverrideChoosesTheLongestLogAlthoughItsCommitIndexIsLost(t *testing.T) 
 }
 
 func TestExcludedMembersPollTheMemberWhoseLostReplicaTheyHaveRemoved(t *testing.T) {
+	t.Run("as an absent member", func(t *testing.T) { checkPollOfRemovedMember(t, true) })
+	// A leader below feature.Version3 stored such a configuration.
+	t.Run("as an assigned voter", func(t *testing.T) { checkPollOfRemovedMember(t, false) })
+}
+
+func checkPollOfRemovedMember(t *testing.T, isListedAsAbsent bool) {
 	runScenario(t, 3, 3, 2, func(s *simulation) {
 		survivor := s.members[2]
 		excluded := s.members[:2]
@@ -68,6 +74,13 @@ func TestExcludedMembersPollTheMemberWhoseLostReplicaTheyHaveRemoved(t *testing.
 			member.process.flushStores()
 		}
 		s.stopAllExcept()
+		if !isListedAsAbsent {
+			for _, member := range excluded {
+				for _, store := range member.disk.stores {
+					store.state.Configuration.AbsentMembers = nil
+				}
+			}
+		}
 
 		survivor.disk = oldDisk
 		s.continueWith(survivor)
