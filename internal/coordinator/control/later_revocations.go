@@ -26,13 +26,20 @@ type LaterState struct {
 	HasSameLog bool
 }
 
+// hasHistoryUntil reports whether later includes the restore point's entries up to entryTime.
+func (later LaterState) hasHistoryUntil(entryTime clustertime.Time) bool {
+	record := later.GetIncarnationRecord()
+	return later.HasSameLog || record != nil && entryTime <= later.GetTokenCheckTime(clustertime.Time(record.StartedAt), true)
+}
+
 // ApplyLaterRevocations withdraws in state and store what laterStates, which has the newest first, has withdrawn at now.
 // It only removes access, and returns a description of each change. It is deterministic.
 func (state *State) ApplyLaterRevocations(store kv.Transaction, laterStates []LaterState, now clustertime.Time) (changes []string) {
 	for _, later := range laterStates {
 		changes = slices.Concat(changes, state.applyLaterKeys(store, later, now), state.applyLaterCertificates(store, later))
 		for _, token := range state.joinTokens.listAll() {
-			if later.HasSameLog && later.GetJoinToken(token.Digest) == nil {
+			// Another log may only have lost the token, but a new one is the whole cost of that doubt.
+			if later.GetJoinToken(token.Digest) == nil {
 				state.joinTokens.remove(store, token)
 				changes = append(changes, fmt.Sprintf("join token %s is revoked", token.Digest))
 			}
@@ -44,7 +51,7 @@ func (state *State) ApplyLaterRevocations(store kv.Transaction, laterStates []La
 func (state *State) applyLaterKeys(store kv.Transaction, later LaterState, now clustertime.Time) (changes []string) {
 	for _, key := range state.keys.listAll() {
 		laterKey := later.GetKey(key.Id)
-		if !IsKeyValid(key, now) || laterKey == nil && !later.HasSameLog {
+		if !IsKeyValid(key, now) || laterKey == nil && !later.hasHistoryUntil(clustertime.Time(key.CreatedAt)) {
 			continue
 		}
 		key = proto.CloneOf(key)

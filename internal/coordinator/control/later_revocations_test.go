@@ -53,13 +53,34 @@ func TestRestorationWithdrawsWhatALaterStateHasWithdrawn(t *testing.T) {
 			"a rotated key expires":               !IsKeyValid(restored.GetKey("rotated"), now.Add(2*time.Hour)),
 			"no later key is added":               restored.GetKey("successor") == nil,
 			"only the same log removes a key":     IsKeyValid(restored.GetKey("evicted"), now) != hasSameLog,
-			"only the same log removes a token":   (restored.GetJoinToken(testDigest) == nil) == hasSameLog,
+			"a revoked token is removed":          restored.GetJoinToken(testDigest) == nil,
 			"a suspended account is suspended":    restored.GetAccount(accountID).Suspended,
 			"a revoked certificate stays revoked": restored.IsRevoked(pki.RoleGateway, "stolen"),
 		} {
 			if !holds {
 				t.Errorf("with HasSameLog %t, expected that %s", hasSameLog, description)
 			}
+		}
+	}
+}
+
+func TestKeyThatALaterRecoveryKeptAndThenEvictedIsRevoked(t *testing.T) {
+	f := newFixture(t, 0)
+	f.expectResult(nil, &pb.CreateAccount{Name: "account"})
+	f.expectResult(nil, &pb.CreateKey{AccountName: "account", Id: "evicted"})
+	recovery := &restorepb.Incarnation{Number: 1, LostSince: int64(f.group.GetTime())}
+	f.group.AdvanceTime(time.Minute)
+	f.expectResult(nil, &pb.CreateKey{AccountName: "account", Id: "lost"})
+	backupStore := f.group.CloneStore()
+	_, err := Propose(t.Context(), f.group, TagIncarnation, &restorepb.Command{Operation: &restorepb.Command_StartIncarnation{StartIncarnation: recovery}})
+	testcheck.RequireNoError(t, err)
+	for _, id := range []string{"evicted", "lost"} {
+		f.state.keys.remove(kv.NewMemory(), f.state.GetKey(id))
+	}
+	restored := f.restoreStore(backupStore, Restoration{LaterStates: []LaterState{{State: f.state}}})
+	for id, expected := range map[string]bool{"evicted": false, "lost": true} {
+		if actual := IsKeyValid(restored.GetKey(id), f.group.GetTime()); actual != expected {
+			t.Errorf("the validity of key %q is %t, expected %t", id, actual, expected)
 		}
 	}
 }
