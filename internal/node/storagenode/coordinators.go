@@ -86,13 +86,17 @@ func (m *member) isTokenReplaced(current *session, memberAddresses []string) boo
 		})
 }
 
-// listCoordinators returns the addresses of current in random order, then the other addresses
-// of a new join token, with which an owner can name new coordinators. Those of an older token
-// are former coordinators. The addresses of a notice are last.
+// listCoordinators returns the addresses of current in random order. Those of a join token that the owner has changed
+// precede them, because the coordinators from before a restore may still answer. Those of a replaced token are former
+// coordinators, and those of a token of unknown age may be. The addresses of a notice are last.
 func (m *member) listCoordinators(current *session) []string {
 	sources := [][]string{current.CoordinatorAddresses}
-	if current.ReplacedTokenDigest != m.getTokenDigest() {
+	switch current.ReplacedTokenDigest {
+	case m.getTokenDigest():
+	case "":
 		sources = append(sources, m.token.CoordinatorAddresses)
+	default:
+		sources = [][]string{m.token.CoordinatorAddresses, current.CoordinatorAddresses}
 	}
 	if announced := m.announcedAddresses.Load(); announced != nil {
 		sources = append(sources, *announced)

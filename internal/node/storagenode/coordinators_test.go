@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/nimbara/nimbara/internal/auth/order"
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/rpc/callstream"
@@ -160,6 +162,24 @@ func TestReplyOfAnOldCoordinatorDoesNotReplaceANewToken(t *testing.T) {
 		current := &session{ReplacedTokenDigest: test.replacedTokenDigest}
 		if actual := node.isTokenReplaced(current, test.memberAddresses); actual != test.isExpected {
 			t.Errorf("isTokenReplaced is %t for %+v, expected %t", actual, test, test.isExpected)
+		}
+	}
+}
+
+func TestChangedTokenIsTriedFirstAlsoAfterAReplyOfAnOldCoordinator(t *testing.T) {
+	const oldAddress, tokenAddress = "127.0.0.1:1", "127.0.0.1:2"
+	node := &member{config: Config{JoinToken: "new"}}
+	node.token.CoordinatorAddresses = []string{tokenAddress}
+	reply := &nodepb.HeartbeatResponse{
+		CoordinatorAddresses: []string{oldAddress}, OrderKeys: []*nodepb.OrderKey{{Key: make([]byte, len(order.Key{}))}},
+	}
+	for replacedTokenDigest, expected := range map[string][]string{
+		"old": {tokenAddress, oldAddress}, "": {oldAddress, tokenAddress}, node.getTokenDigest(): {oldAddress},
+	} {
+		current, err := (&session{ReplacedTokenDigest: replacedTokenDigest}).applyReply(reply)
+		testcheck.RequireNoError(t, err)
+		if actual := node.listCoordinators(current); !slices.Equal(actual, expected) {
+			t.Errorf("with ReplacedTokenDigest %q the order is %v, expected %v", replacedTokenDigest, actual, expected)
 		}
 	}
 }

@@ -87,6 +87,7 @@ func loadSession(path string) (*session, error) {
 func (s *session) applyReply(reply *nodepb.HeartbeatResponse) (*session, error) {
 	next := &session{
 		CoordinatorAddresses: s.CoordinatorAddresses,
+		ReplacedTokenDigest:  s.ReplacedTokenDigest,
 		RejoinTicket:         s.RejoinTicket,
 		NoticeKey:            s.NoticeKey,
 		FleetSize:            cmp.Or(reply.GetFleetSize(), s.FleetSize),
