@@ -7,6 +7,7 @@
 
 **Failed attempt.** The positions were first part of the request for a cut, which a coordinator without a control leader refuses. Replicated times were rejected, since they stop in an outage.
 
-**Limit.** A backup that is stopped, or a full one, is not compared.
+**Limit.** A backup that is stopped, or a full one, is not compared. A coordinator that was down meanwhile has the same disk and receives the same messages whether or not that backup was taken.
+Only the operator knows of it, so the command could do no more than warn always, which it does. `TestOverrideKeepsOrNamesAWriteThatAFullBackupHas` is the expected failure.
 
 **Tests.** `TestOverrideSaysThatTheBackupWouldLoseLess` and `TestBackupIsComparedWithTheLongestRemainingLogOfItsHistory`.

@@ -11,6 +11,6 @@ without a leader for 35 s, it kept all 41 uploads that the others had acknowledg
 
 It is not the default, because it can lose an object that the last whole point has: a rename copies into a lagging shard, and deletes in another.
 
-**Limits.** The control group needs a leader. At `--max-size` or on a full disk, the backup drops the partial points.
+**Limits.** The control group needs a leader. At `--max-size` or on a full disk, the backup drops the partial points. `TestWholePointIsRecentWhileAShardHasNoLeader` is the expected failure.
 
 **Tests.** `TestPartialPointIsNamedAndRestoredOnlyOnRequest` and `TestContinuousBackupOutlastsFaults/LeaderlessShard`.

@@ -6,6 +6,6 @@
 
 **Cause.** That of [rotation-3](rotation-3-restore-refuses-later-nodes.md).
 
-**Fix.** The node rejoins suspended, and the restore's warning says how to reinstate it.
+**Fix.** The node rejoins suspended, and the restore's warning says how to reinstate it. The finder's script passes once it follows that warning.
 
 **Test.** `TestNodeRejoinsSuspendedAfterARestoreDuringARotation`.

@@ -13,4 +13,4 @@ The manual states the route. There was no failed attempt.
 **Sibling (K48).** A host that reached only some nodes passed that check. `--mark-unread` now dials every node first, and refuses if over a tenth of them fail both before and after a heartbeat.
 Fewer may refuse every host, which must not keep audits paused. A later `reconcile` lists their pieces again. The check adds 8 s after the failure of that many nodes.
 
-**Tests.** `TestCommandsThatReachNoOnlineNodeChangeNothing` and `TestHostWithoutARouteToManyRunningNodesMarksNothing`.
+**Tests.** `TestCommandsThatReachNoOnlineNodeChangeNothing` and `TestHostWithoutARouteToManyRunningNodesMarksNothing`. `TestHostWithoutARouteToOneRunningNodeMarksNothing` is an expected failure.

@@ -7,4 +7,4 @@ That is inherent, and [the manual](../../docs/coordinators.md#recovery-override)
 Waiting for every replica before an acknowledgement would stop writes at each single failure, and would still lose them with an old disk.
 So the command requires `--accept-data-loss`, and keeps the best log among the remaining replicas.
 
-**Test.** None, since no change can make one pass. The lab scenario `quorum-override` continues from such a loss.
+**Test.** `TestOverrideKeepsOrNamesAWriteThatAFullBackupHas` is an expected failure. The lab scenario `quorum-override` continues from such a loss.

@@ -9,6 +9,7 @@ An activation is not refused for them, because it is urgent after a theft.
 
 **What remains.** No file makes those programs refuse the thief and accept a renewed coordinator: both certificates must be of the first authority, or nodes of earlier releases could not connect.
 So the finder's script still fails. The cluster does not know its customers' Go clients.
+`TestRotationEndsEveryUseOfAStolenCoordinator` is the expected failure, also for the access keys, which [only their customers can replace](../secrets-rotation.md).
 
 **Cost.** Each node's record changes once in a rotation. A node that stays offline delays "retired" until it is retired or disqualified.
 

@@ -1,12 +1,14 @@
 package deployment
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
+	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	"github.com/nimbara/nimbara/internal/operator/admin"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
 )
@@ -67,5 +69,65 @@ func (cluster revocationSite) expectDisconnectedNode(bugName, nodeName string) {
 			return errDisconnected
 		}
 		return nil
+	})
+}
+
+// Coordinator a has the same disk and receives the same messages whether or not the write and the backup took place.
+func TestOverrideKeepsOrNamesAWriteThatAFullBackupHas(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a", "b", "c")
+	cluster.stopService("a")
+	cluster.runCommand("nimbara admin account create later")
+	cluster.runCommand("nimbara admin backup backup")
+	cluster.stopService("b")
+	cluster.stopService("c")
+	cluster.startService("coordinator", "a", cluster.hosts["a"])
+	var output []byte
+	devtest.WaitUntil(t, func(context.Context) (err error) {
+		output, err = cluster.newCommand("nimbara admin coordinator override-recovery b c --accept-data-loss").CombinedOutput()
+		return err
+	})
+	errLost := errors.New("the override has lost the write without naming the backup")
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "K4", ExpectedError: errLost}, func() error {
+		if bytes.Contains(output, []byte("would lose less")) || bytes.Contains(cluster.runCommand("nimbara admin account list"), []byte("later")) {
+			return nil
+		}
+		return errLost
+	})
+}
+
+func TestRotationEndsEveryUseOfAStolenCoordinator(t *testing.T) {
+	t.Parallel()
+	previousBinaries := getPreviousBinaryDirectory(t, feature.Version3)
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara cluster rotate --dir cluster")
+	cluster.runCommand("nimbara cluster renew --dir cluster --role admin --name admin --output cluster/admin")
+
+	// The coordinator still has the bundle of generation 0, and so stands for its thief.
+	currentBinaries := cluster.binaryDirectory
+	cluster.binaryDirectory = previousBinaries
+	errTrusted := errors.New("the renewed program accepts a coordinator of the earlier generation")
+	testcheck.ExpectFailure(t, testcheck.KnownBug{Name: "rotation-8", ExpectedError: errTrusted}, func() error {
+		if cluster.newCommand("nimbara admin account show customer").Run() == nil {
+			return errTrusted
+		}
+		return nil
+	})
+
+	cluster.binaryDirectory = currentBinaries
+	cluster.runCommand("nimbara cluster renew --dir cluster --role coordinator --name a --output cluster/a")
+	cluster.stopCoordinators()
+	cluster.startCoordinators(cluster.hosts)
+	cluster.runCommand("nimbara admin secrets activate --grace 0s")
+	errDerivable := errors.New("a secret that the earlier master key derives is accepted")
+	expectKnownError(t, "K23", errDerivable, func() error {
+		switch err := cluster.listBuckets(cluster.keptKey); {
+		case err == nil:
+			return errDerivable
+		case errors.Is(err, rpcerror.ErrUnauthenticated):
+			return nil
+		default:
+			return err
+		}
 	})
 }

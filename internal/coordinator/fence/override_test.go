@@ -1,11 +1,16 @@
 package fence
 
 import (
+	"context"
+	"errors"
 	"testing"
+
+	"google.golang.org/grpc"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/coordinator/control"
 	"github.com/nimbara/nimbara/proto/clusterpb"
+	"github.com/nimbara/nimbara/proto/nodepb"
 	"github.com/nimbara/nimbara/proto/restorepb"
 	"github.com/nimbara/nimbara/proto/securitypb"
 )
@@ -56,4 +61,17 @@ func TestUnconfirmedOverrideYieldsToAnUnlockedRestore(t *testing.T) {
 			t.Errorf("%s: the stop of the restored coordinator is %t, expected %t", name, isStopped, !test.isStopped)
 		}
 	}
+}
+
+// A heartbeat does not say whether its incarnation is that of a restore, or of an earlier override that this one replaces.
+func TestNodeOfARestoredClusterIgnoresAnUnconfirmedOverride(t *testing.T) {
+	const restoredNumber, overrideNumber = 5, 9
+	overridden, group := newTestFence(t)
+	startIncarnation(t, group, &restorepb.Incarnation{Number: overrideNumber, IsUnconfirmed: true})
+	bug := testcheck.KnownBug{Name: "upgrades-5", ExpectedError: errors.New("the node receives the higher incarnation")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		_, err := overridden.InterceptUnary(t.Context(), &nodepb.HeartbeatRequest{Incarnation: restoredNumber}, &grpc.UnaryServerInfo{},
+			func(context.Context, any) (any, error) { return nil, bug.ExpectedError })
+		return err
+	})
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -39,4 +40,24 @@ func TestPartialPointIsNamedAndRestoredOnlyOnRequest(t *testing.T) {
 	}
 	model.acceptsPartialPoint = true
 	model.requirePoint(time.Time{}, partialTime)
+}
+
+func TestWholePointIsRecentWhileAShardHasNoLeader(t *testing.T) {
+	model := newModelBackup(t)
+	wholeTime := model.addPoint()
+	model.laggingGroups = []uint32{2}
+	model.completeUntil = wholeTime.UnixNano()
+	newestTime := wholeTime
+	for newestTime.Sub(wholeTime) <= MaxPointInterval {
+		model.writeRow(1, "later", model.now.String())
+		newestTime = model.addPoint()
+	}
+	bug := testcheck.KnownBug{Name: "K5", ExpectedError: errors.New("the restore loses the writes of over MaxPointInterval")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		pointTime, _, err := model.loadPoint(time.Time{})
+		if err == nil && newestTime.Sub(pointTime) > MaxPointInterval {
+			return bug.ExpectedError
+		}
+		return err
+	})
 }
