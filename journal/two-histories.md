@@ -148,7 +148,6 @@ The unlock sees the record of the backup. Binding a small fleet once it has a ba
 In what remains, no upgraded program can tell the two sides apart:
 
 - **A false `--old-coordinators-stopped` or `recount-fleet`.**
-- **Old coordinators or nodes of v0.4.0** state only the size. Waiting for such nodes would stop the fleet from changing, and refusing such a history would refuse every backup of v0.4.0.
 - **A hypervisor stops every clock of the guest.** The process cannot tell that from no pause, until its lease ends.
 
 ## Reads need the lease
@@ -168,14 +167,14 @@ of a fleet of 51 to 122 nodes needs up to 6 more.
 
 Exempting the later calls of a running download was rejected, because they would accept a revoked key.
 
-## Old coordinators of version 3
+## Old coordinators and nodes of earlier releases
 
-Their lease needs 35 nodes of any fleet, so six sevenths of a large one prove nothing. The manual said so, but the unlock succeeded. Only a cluster at feature
-version 4 now announces its size, and no older program can run in such a cluster. Unless 35 followers report a size, the unlock therefore uses the quorum that overlaps
-the old lease. That is the same up to 125 nodes, and more than all from 245, where it needs `--old-coordinators-stopped`.
+The lease of v0.3.0 needs 35 nodes of any fleet, and that of v0.4.0 follows joins and retirements without a quorum. Nodes of both report no changes. The first fix raised the unlock's quorum
+for v0.3.0 only, and took a missing report for no change. That [left a loss](bugs/K1-earlier-releases-prove-no-unlock.md).
 
-Rejected: the backup's feature version. It needs a stored field, and would refuse the backup of a cluster that has been upgraded since.
-The cost is that a large fleet with fewer than 35 upgraded nodes needs the flag although its coordinators are new.
+Only a cluster at feature version 5 now announces the number of changes, and no older program can run in such a cluster. A follower without that number counts like a node that does not follow.
+
+Rejected: the backup's feature version. It would refuse the backup of a cluster that has been upgraded since, and says nothing of the nodes.
 
 ## Pending challenges
 

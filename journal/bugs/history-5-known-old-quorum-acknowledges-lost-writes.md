@@ -26,7 +26,7 @@ Full, suspended and exiting nodes count, so a full fleet can delete. Repair and 
 [a quorum that overlaps it](../two-histories.md).
 
 **Third fix.** Old coordinators of ad2f78fe still need only 35 nodes. Unless the nodes prove that the lost history had feature version 4, the unlock now
-[overlaps that lease](../two-histories.md#old-coordinators-of-version-3). `TestUnlockNeedsMoreNodesIfTheLostHistoryMayRunVersion3` covers it.
+[overlaps that lease](../two-histories.md#old-coordinators-and-nodes-of-earlier-releases). [A later fix](K1-earlier-releases-prove-no-unlock.md) has replaced that.
 
 **Fourth fix.** [Reads need the lease too](followup-4-isolated-old-quorum-answers-stale-reads.md), [joins and retirements count only under it](followup-3-retire-renews-lease-of-old-quorum.md),
 and it ends while a machine is suspended.

@@ -11,5 +11,6 @@ Such a backup has no object with content.
 
 **Tests.** `TestFirstFleetThatCanStoreASegmentNeedsNoLeaseOfTheEarlierNodes` and `TestSkippedAliasesDoNotEndAProvisionalFleet`.
 
-**What remains.** A restore brings back the record of its backup. If too few of those nodes are left, the cluster needs `admin access recount-fleet`, which its alert names.
-An automatic recount was rejected: the restored cluster cannot tell departed nodes from those that follow another history.
+**Second sibling.** A restore brings back the record of its backup, and refused customers if too few of those nodes were left. The cluster cannot tell departed nodes from those that follow another history.
+But such an unlock needs `--old-coordinators-stopped`, which states that there is none. The command now recounts once enough later nodes have rejoined, and waits up to 15 s for each next one.
+`TestRestoredClusterAnswersWithOnlyTheNodesThatJoinedAfterItsBackup` shows that. A stored permission to recount was rejected, because it could outlast the next restore.

@@ -153,6 +153,12 @@ func checkStoredCluster(t *testing.T, version uint32) {
 	testcheck.RequireNoError(t, store.Put(t.Context(), "kept", "after-upgrade", []byte("content")))
 	site.requireEveryPiece(segmentCount + 1)
 
+	// The unlock counts only the nodes that have heard from the upgraded cluster.
+	for index := firstActiveNode; index < storedNodeCount; index++ {
+		devtest.WaitUntil(t, func(context.Context) error {
+			return site.checkFileContent(fmt.Sprintf("node-%d/session.json", index), `"fleet_change_count":`)
+		})
+	}
 	site.restoreStoredBackup(storedHost, "backup", segmentCount)
 	requireStoredState()
 	testcheck.RequireNoError(t, store.Put(t.Context(), "kept", "after-restore", []byte("content")))

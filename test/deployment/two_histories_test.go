@@ -144,6 +144,24 @@ func TestRestoreIsNotUnlockedWithTheNodesOfASmallerFleet(t *testing.T) {
 	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
 }
 
+func TestRestoredClusterAnswersWithOnlyTheNodesThatJoinedAfterItsBackup(t *testing.T) {
+	t.Parallel()
+	cluster := startRevocationSite(t, "a")
+	cluster.runCommand("nimbara admin set node.offline_timeout=3s --yes")
+	cluster.joinNode("departed", cluster.binaryDirectory)
+	cluster.runCommand("nimbara admin backup backup")
+	for _, name := range []string{"second", "third"} {
+		cluster.joinNode(name, cluster.binaryDirectory)
+	}
+	for _, name := range []string{"departed", "a"} {
+		cluster.stopService(name)
+	}
+	cluster.startRestoredCoordinator("--replace", "b", cluster.hosts["a"])
+	cluster.useRestoredAdmin()
+	cluster.runCommand("nimbara admin access unlock --yes --old-coordinators-stopped")
+	testcheck.RequireNoError(t, cluster.createBucket(cluster.hosts["a"], "recounted", devtest.WaitTimeout))
+}
+
 // While no node knows of the override, b could be overridden with a slow clock, be unlocked and accept writes.
 func TestOverrideThatNoNodeFollowedIsUnlockedOnlyAfterItsRepetition(t *testing.T) {
 	t.Parallel()

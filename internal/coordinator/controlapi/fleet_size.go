@@ -30,12 +30,15 @@ func (server *Server) trackFleetSize(ctx context.Context) {
 	})
 }
 
-// getAnnouncedFleet returns the zero value to announce nothing. A size proves to a later unlock that no coordinator
-// of this history can run the release of feature.Version3, whose fleet lease needs fewer nodes.
+// getAnnouncedFleet returns the zero value to announce nothing. A count proves to a later unlock that no coordinator
+// of this history can run a release before feature.Version5, which changes the fleet of its lease without a quorum.
 func (server *Server) getAnnouncedFleet() announcedFleet {
 	announced := server.announcedFleet.Load()
 	if announced == nil || server.replica.state.GetAccessLock() != nil || server.replica.group.GetFeatureVersion() < feature.Version4 {
 		return announcedFleet{}
+	}
+	if server.replica.group.GetFeatureVersion() < feature.Version5 {
+		return announcedFleet{size: announced.size}
 	}
 	return *announced
 }

@@ -22,23 +22,13 @@ func GetLeaseQuorum(nodeCount int) int {
 	return max(min(nodeCount/2+1, ids.RequiredPieces), nodeCount/4)
 }
 
-func getVersion3LeaseQuorum(nodeCount int) int { return min(nodeCount/2+1, ids.MinimumCommitPieces) }
-
 // GetUnlockQuorum returns how many of nodeCount nodes must follow a restore or an override for its unlock.
 //
 // Invariant: the other nodes are fewer than GetLeaseQuorum, also together with a seventh of nodeCount that has
 // joined the lost history after the followers left it.
-func GetUnlockQuorum(nodeCount int) int { return getOverlappingQuorum(nodeCount, GetLeaseQuorum) }
-
-// GetVersion3UnlockQuorum is GetUnlockQuorum for a lost history whose coordinators may run the release of feature
-// version 3. From 245 nodes on, it exceeds nodeCount.
-func GetVersion3UnlockQuorum(nodeCount int) int {
-	return getOverlappingQuorum(nodeCount, getVersion3LeaseQuorum)
-}
-
-func getOverlappingQuorum(nodeCount int, getLeaseQuorum func(nodeCount int) int) int {
+func GetUnlockQuorum(nodeCount int) int {
 	grownCount := nodeCount + nodeCount/7
-	return grownCount - getLeaseQuorum(grownCount) + 1
+	return grownCount - GetLeaseQuorum(grownCount) + 1
 }
 
 // LeaseFleet is the nodes of which the fleet lease needs a quorum.

@@ -43,6 +43,7 @@ func (client *Client) LockAccess(ctx context.Context, coordinatorNames []string)
 // UnlockOptions configures Client.UnlockAccess.
 type UnlockOptions struct {
 	// AreOldCoordinatorsStopped is the operator's statement that no coordinator of a discarded history runs or will run.
+	// It includes the statement of Client.RecountFleet.
 	AreOldCoordinatorsStopped bool
 }
 
@@ -69,7 +70,8 @@ func (client *Client) UnlockAccess(ctx context.Context, options UnlockOptions) e
 	if err := checkIncarnation(progress); err != nil {
 		return err
 	}
-	if incarnation := progress.GetIncarnation(); !options.AreOldCoordinatorsStopped && !incarnation.GetIsTrial() {
+	incarnation := progress.GetIncarnation()
+	if !options.AreOldCoordinatorsStopped && !incarnation.GetIsTrial() {
 		if incarnation.GetIsUnconfirmed() {
 			return errUnconfirmedOverride
 		}
@@ -82,7 +84,13 @@ func (client *Client) UnlockAccess(ctx context.Context, options UnlockOptions) e
 	}
 	request := &pb.UnlockAccessRequest{LockedAt: lock.LockedAt}
 	_, err = callControl(ctx, client, pb.NewSecurityClient, pb.SecurityClient.UnlockAccess, request)
-	return err
+	if err != nil || !options.AreOldCoordinatorsStopped || incarnation.GetIsTrial() {
+		return err
+	}
+	if err := client.recountRejoinedNodes(ctx, incarnation.GetStartedAt()); err != nil {
+		return fmt.Errorf(`access is unlocked, but the fleet was not recounted; see "nimbara admin status": %w`, err)
+	}
+	return nil
 }
 
 // waitForKeyDistribution returns once each reachable node has had a heartbeat since the start of

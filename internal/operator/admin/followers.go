@@ -23,10 +23,9 @@ const minQuorumTimeout = 15 * time.Second
 type followerCounts struct {
 	nodeCount     int
 	followerCount int
-	// minKnownSize and maxKnownSize bound the fleet sizes that reporterCount followers have saved, without outliers.
+	// minKnownSize and maxKnownSize bound the fleet sizes that followers have saved, without outliers.
 	// They are 0 without a report.
 	minKnownSize, maxKnownSize int
-	reporterCount              int
 }
 
 // countFollowers counts the nodes of the baseline that have had a heartbeat since the control time startedAt.
@@ -46,7 +45,6 @@ func countFollowers(list *adminpb.ListNodesResponse, startedAt int64) (counts fo
 			knownSizes = append(knownSizes, node.KnownFleetSize)
 		}
 	}
-	counts.reporterCount = len(knownSizes)
 	if len(knownSizes) > 0 {
 		slices.Sort(knownSizes)
 		// The lost history has changed its fleet only with a lease quorum, of which at least informedCount nodes follow.
@@ -70,23 +68,13 @@ func checkFollowersForUnlock(list *adminpb.ListNodesResponse, startedAt int64) e
 	return nil
 }
 
-// checkUnlockQuorum needs only the sizes of the fleet, which the programs of v0.4.0 also report.
+// checkUnlockQuorum uses only the sizes of the fleet.
 func checkUnlockQuorum(counts followerCounts) error {
 	fleetSize := max(counts.nodeCount, counts.maxKnownSize)
 	quorum := fleet.GetUnlockQuorum(fleetSize)
 	if counts.minKnownSize != 0 {
 		// The lost history needs fewer nodes if it has retired some, which may follow this cluster.
 		quorum = max(quorum, counts.nodeCount-fleet.GetLeaseQuorum(counts.minKnownSize)+1)
-	}
-	// Only a cluster at feature.Version4 announces its size, and a few nodes could report one falsely.
-	mayRunVersion3 := counts.reporterCount < ids.MinimumCommitPieces
-	if version3Quorum := fleet.GetVersion3UnlockQuorum(fleetSize); mayRunVersion3 && version3Quorum > quorum {
-		if counts.followerCount >= version3Quorum {
-			return nil
-		}
-		return fmt.Errorf("%d of %d nodes follow this cluster, expected %d: the old coordinators may run release v0.3.0, "+
-			"which accepts writes with %d nodes, and those writes would be lost. %s",
-			counts.followerCount, fleetSize, version3Quorum, ids.MinimumCommitPieces, stopOldCoordinatorsRemedy)
 	}
 	if counts.followerCount >= quorum {
 		return nil

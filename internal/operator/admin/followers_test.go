@@ -7,22 +7,10 @@ import (
 	"github.com/nimbara/nimbara/proto/adminpb"
 )
 
-func TestUnlockNeedsMoreNodesIfTheLostHistoryMayRunVersion3(t *testing.T) {
-	for _, test := range []struct {
-		counts     followerCounts
-		isAccepted bool
-	}{
-		{followerCounts{nodeCount: 20_000, followerCount: 19_000, maxKnownSize: 20_000, reporterCount: 35}, true},
-		{followerCounts{nodeCount: 20_000, followerCount: 19_000, maxKnownSize: 20_000, reporterCount: 34}, false},
-		// 35 nodes are enough for a fleet lease of version 3.
-		{followerCounts{nodeCount: 20_000, followerCount: 19_965}, false},
-		{followerCounts{nodeCount: 200, followerCount: 193}, false},
-		{followerCounts{nodeCount: 200, followerCount: 194}, true},
-		{followerCounts{nodeCount: 40, followerCount: 22}, false},
-		{followerCounts{nodeCount: 40, followerCount: 23}, true},
-	} {
-		if err := checkUnlockQuorum(test.counts); (err == nil) != test.isAccepted {
-			t.Errorf("checkUnlockQuorum(%+v) returned %v, expected acceptance to be %t", test.counts, err, test.isAccepted)
+func TestUnlockNeedsTheQuorumOfASmallFleet(t *testing.T) {
+	for followerCount, isAccepted := range map[int]bool{22: false, 23: true} {
+		if err := checkUnlockQuorum(followerCounts{nodeCount: 40, followerCount: followerCount}); (err == nil) != isAccepted {
+			t.Errorf("with %d of 40 nodes the check returned %v, expected acceptance to be %t", followerCount, err, isAccepted)
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 
 const stopOldCoordinatorsRemedy = "Stop every old coordinator and pass --old-coordinators-stopped"
 
+// unknownChangeCount is the highest NodeStatus.KnownFleetChangeCount of a node that has saved none.
+const unknownChangeCount = 1
+
 var errProvisionalFleet = fmt.Errorf("this cluster has never been in contact with %d nodes, so old coordinators could accept "+
 	"writes with other nodes, and those writes would be lost. %s", ids.MinimumCommitPieces, stopOldCoordinatorsRemedy)
 
@@ -45,15 +48,21 @@ func newNodeTable(list *adminpb.ListNodesResponse) *fleet.Table {
 //
 // Each such record replaces the previous one only after a quorum of that has saved its fleet.CountChanges. If no record up
 // to some count has a quorum without the followers that report at most that count, the lost history has no later record.
+//
+// A follower without a count proves nothing: its program saves none, or the lost history is below feature.Version5 and
+// changes its fleet without a quorum.
 func checkLostFleets(list *adminpb.ListNodesResponse, startedAt int64) error {
 	baseline := getFleetBaseline(list)
 	if len(list.Nodes) < ids.MinimumCommitPieces || baseline.lease.IsProvisional() {
 		return errProvisionalFleet
 	}
 	nodeCount := baseline.nodes.NodeCount
+	isReporter := func(node *adminpb.NodeStatus) bool {
+		return list.HasHeartbeatSince(node, startedAt) && node.KnownFleetChangeCount > unknownChangeCount
+	}
 	followerCountsByReport := map[uint32]int{}
 	for _, node := range list.Nodes {
-		if baseline.nodes.HasAlias(ids.NodeAlias(node.Record.GetAlias())) && list.HasHeartbeatSince(node, startedAt) {
+		if baseline.nodes.HasAlias(ids.NodeAlias(node.Record.GetAlias())) && isReporter(node) {
 			followerCountsByReport[node.KnownFleetChangeCount]++
 		}
 	}
@@ -62,13 +71,14 @@ func checkLostFleets(list *adminpb.ListNodesResponse, startedAt int64) error {
 		followerCount += followerCountsByReport[maxReport]
 		changeCount = max(int(maxReport)-baseline.changeCount, 0)
 		isCounted := func(node *adminpb.NodeStatus) bool {
-			return list.HasHeartbeatSince(node, startedAt) && node.KnownFleetChangeCount <= maxReport
+			return isReporter(node) && node.KnownFleetChangeCount <= maxReport
 		}
 		if !hasQuorumAfterChanges(nodeCount, followerCount, changeCount) && !hasQuorumAmongFirstNodes(list, baseline, isCounted) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%d of %d nodes follow this cluster, and report up to %d joins and departures that it lacks: old "+
+	return fmt.Errorf("%d of %d nodes follow this cluster and report the changes of the fleet, which needs nodes and old coordinators "+
+		"later than v0.4.0. They report up to %d joins and departures that this cluster lacks: old "+
 		"coordinators could accept writes with the other nodes, and those writes would be lost. %s",
 		followerCount, nodeCount, changeCount, stopOldCoordinatorsRemedy)
 }

@@ -39,6 +39,12 @@ func setNodeStates(nodes []*adminpb.NodeStatus, facts fleet.Facts, isFollower bo
 	}
 }
 
+func setChangeCounts(nodes []*adminpb.NodeStatus, changeCount uint32) {
+	for _, node := range nodes {
+		node.KnownFleetChangeCount = changeCount
+	}
+}
+
 func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
 	type nodeList = *adminpb.ListNodesResponse
 	for name, test := range map[string]struct {
@@ -107,6 +113,11 @@ func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
 			list.FleetBaseline = first
 			setNodeStates(list.Nodes[:21], 0, false)
 		}, false},
+		"the old coordinators run v0.4.0":    {42, func(list nodeList) { setChangeCounts(list.Nodes, 1) }, false},
+		"the nodes run v0.4.0":               {42, func(list nodeList) { setChangeCounts(list.Nodes, 0) }, false},
+		"a quarter of the nodes runs v0.4.0": {1000, func(list nodeList) { setChangeCounts(list.Nodes[:250], 0) }, false},
+		"fewer nodes run v0.4.0":             {1000, func(list nodeList) { setChangeCounts(list.Nodes[:249], 0) }, true},
+		"a few nodes report a count falsely": {1000, func(list nodeList) { setChangeCounts(list.Nodes[35:], 0) }, false},
 		"false reports": {1000, func(list nodeList) {
 			for _, node := range list.Nodes[:100] {
 				node.KnownFleetChangeCount = 1 << 31

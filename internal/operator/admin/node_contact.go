@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"time"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/proto/adminpb"
 	"github.com/nimbara/nimbara/proto/restorepb"
@@ -36,6 +38,31 @@ func (client *Client) RecountFleet(ctx context.Context) (leaseFleet fleet.LeaseF
 	_, err = callControl(ctx, client, restorepb.NewReconciliationClient,
 		restorepb.ReconciliationClient.ExecuteCommand, restorepb.NewLeaseFleetCommand(leaseFleet))
 	return leaseFleet, err
+}
+
+// recountRejoinedNodes follows an unlock. If too few of the lease's nodes remain, it waits for the nodes that joined the lost
+// history, and calls RecountFleet once that gives a lease. It changes nothing if no node rejoins for minQuorumTimeout.
+func (client *Client) recountRejoinedNodes(ctx context.Context, startedAt int64) error {
+	var nodeCount int
+	for deadline := time.Now().Add(minQuorumTimeout); time.Now().Before(deadline); {
+		list, err := client.fetchNodes(ctx)
+		if err != nil || !list.IsFleetLeaseExpired {
+			return err
+		}
+		// Without a baseline, the check counts the present nodes.
+		if checkLeaseQuorum(&adminpb.ListNodesResponse{Nodes: list.Nodes, ControlTime: list.ControlTime}, startedAt) == nil {
+			_, err := client.RecountFleet(ctx)
+			return err
+		}
+		if len(list.Nodes) > nodeCount {
+			nodeCount = len(list.Nodes)
+			deadline = time.Now().Add(minQuorumTimeout)
+		}
+		if err := poll.SleepFor(ctx, distributionCheckInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CountNodesOutsideTheLease returns the number of nodes that have joined and do not yet count for the fleet lease.

@@ -90,7 +90,7 @@ func newUnlockCommand() *cobra.Command {
 	isConfirmed := command.Flags().Bool("yes", false, "confirm that you have repeated every lost revocation")
 	var options admin.UnlockOptions
 	command.Flags().BoolVar(&options.AreOldCoordinatorsStopped, "old-coordinators-stopped", false,
-		"state that every replaced or excluded coordinator is stopped, so that the unlock needs no quorum of nodes")
+		"state that every coordinator of another history of this cluster is stopped, so that the unlock needs no quorum of nodes")
 	adminaction.BindConfirmation(command, func(ctx context.Context, run adminaction.Invocation) (string, error) {
 		if !*isConfirmed {
 			return "", adminaction.NewUnconfirmedError(
