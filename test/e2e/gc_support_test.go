@@ -174,7 +174,8 @@ func startAdditionalNode(t *testing.T, template devcluster.Process) ids.NodeID {
 	t.Helper()
 	config, err := storagenode.LoadConfig(template.DataDirectory)
 	testcheck.RequireNoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	// Outgoing connections use 127.0.0.1, so none takes this port before the node listens on it.
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 2+rand.N(250)))
 	testcheck.RequireNoError(t, err)
 	config.Address = listener.Addr().String()
 	directory := filepath.Join(t.TempDir(), "node")
