@@ -479,7 +479,7 @@ type HeartbeatResponse struct {
 	FleetSize uint32 `protobuf:"varint,46,opt,name=fleet_size,json=fleetSize,proto3" json:"fleet_size,omitempty"`
 	// The DER certificates of the activated authorities that the node lacks, in order.
 	SuccessorAuthorities [][]byte `protobuf:"bytes,47,rep,name=successor_authorities,json=successorAuthorities,proto3" json:"successor_authorities,omitempty"`
-	// The number of nodes that have ever joined plus those that have left, rounded up. It is 0 whenever fleet_size is.
+	// The number of nodes that have ever joined plus those that have left, rounded up. It is 0 below feature version 5 and under the access lock, and at least 2 otherwise.
 	FleetChangeCount uint32 `protobuf:"varint,48,opt,name=fleet_change_count,json=fleetChangeCount,proto3" json:"fleet_change_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

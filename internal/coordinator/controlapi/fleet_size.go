@@ -25,7 +25,8 @@ func (server *Server) trackFleetSize(ctx context.Context) {
 		view, _ := server.replica.state.GetView()
 		size := uint32(fleet.NewLeaseFleet(view.Nodes).NodeCount)
 		droppedBits := uint32(1)<<max(bits.Len32(size)-fleetSizeBits, 0) - 1
-		changeCount := uint32(server.replica.state.CountFleetChanges(view.Nodes))
+		// The first nodes of a cluster also save a count.
+		changeCount := uint32(max(server.replica.state.CountFleetChanges(view.Nodes), fleet.UnknownChangeCount+1))
 		server.announcedFleet.Store(&announcedFleet{size: size &^ droppedBits, changeCount: (changeCount + droppedBits) &^ droppedBits})
 	})
 }

@@ -84,6 +84,9 @@ func NewLeaseFleet(nodes *Table) (leaseFleet LeaseFleet) {
 	return leaseFleet
 }
 
+// UnknownChangeCount is what a node reports until it has saved a result of CountChanges. A node of v0.4.0 reports 0.
+const UnknownChangeCount = 1
+
 // CountChanges returns the number of joins, departures and reinstatements that have led to nodes, which never falls.
 // Each of reinstatementCount reinstatements has also erased a departure from nodes.
 func CountChanges(nodes *Table, reinstatementCount int) int {

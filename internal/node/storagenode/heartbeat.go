@@ -130,7 +130,7 @@ func (loop *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		TrashBytes: uint64(usage.TrashBytes), StoreCounter: n.counter.newReport(current.OfflineTimeout),
 		PayoutAddress: n.config.PayoutAddress, Contact: n.config.Contact,
 		Incarnation: uint64(n.incarnations.GetHighest()), KnownFleetSize: current.FleetSize,
-		AuthorityCount: uint32(len(n.getAuthorities())), KnownFleetChangeCount: max(current.FleetChangeCount, 1),
+		AuthorityCount: uint32(len(n.getAuthorities())), KnownFleetChangeCount: max(current.FleetChangeCount, fleet.UnknownChangeCount),
 	}
 	if !loop.repliedAt.IsZero() {
 		request.ConnectionIdleNanos = int64(time.Since(loop.repliedAt))

@@ -12,9 +12,6 @@ import (
 
 const stopOldCoordinatorsRemedy = "Stop every old coordinator and pass --old-coordinators-stopped"
 
-// unknownChangeCount is the highest NodeStatus.KnownFleetChangeCount of a node that has saved none.
-const unknownChangeCount = 1
-
 var errProvisionalFleet = fmt.Errorf("this cluster has never been in contact with %d nodes, so old coordinators could accept "+
 	"writes with other nodes, and those writes would be lost. %s", ids.MinimumCommitPieces, stopOldCoordinatorsRemedy)
 
@@ -58,7 +55,7 @@ func checkLostFleets(list *adminpb.ListNodesResponse, startedAt int64) error {
 	}
 	nodeCount := baseline.nodes.NodeCount
 	isReporter := func(node *adminpb.NodeStatus) bool {
-		return list.HasHeartbeatSince(node, startedAt) && node.KnownFleetChangeCount > unknownChangeCount
+		return list.HasHeartbeatSince(node, startedAt) && node.KnownFleetChangeCount > fleet.UnknownChangeCount
 	}
 	followerCountsByReport := map[uint32]int{}
 	for _, node := range list.Nodes {
