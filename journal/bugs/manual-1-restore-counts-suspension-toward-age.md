@@ -7,6 +7,7 @@ jump of a restore and the outages of a shard, which the age omits. So that windo
 
 **Fix.** A suspension also counts as far as its end follows the event by the wall clock.
 
-**Unchanged.** The time before a restore postpones no `Date`. Such a rule still needs its date by the wall clock, and the operator's resumption of the rules.
+**Sibling.** The jump also counted toward a `Date`, which other downtime postpones. A restore now adds it to each date. An override's jump is unknown to the
+control state, so a date then waits only for the majority's wall clock and the operator's resumption of the rules.
 
-**Test.** `TestSuspensionBeforeARestoreCountsTowardNoAge`.
+**Test.** `TestSuspensionBeforeARestoreCountsTowardNoAge` and `TestTimeBeforeARestorePostponesEachDate`.

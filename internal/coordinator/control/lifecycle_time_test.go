@@ -6,6 +6,7 @@ import (
 
 	"github.com/nimbara/nimbara/internal/model/ids"
 	pb "github.com/nimbara/nimbara/proto/controlpb"
+	"github.com/nimbara/nimbara/proto/metadatapb"
 )
 
 func TestStepOfTheWallClocksIsTrustedOnlyAfterItsSize(t *testing.T) {
@@ -128,5 +129,22 @@ func TestUploadsHaveAWholeTimeoutAfterASuspension(t *testing.T) {
 	}
 	if grace := control.state.GetUploadGrace(bucket+1, timeout, control.group.GetTime()); grace != 0 {
 		t.Errorf("the grace of a deleted bucket is %s, expected 0", grace)
+	}
+}
+
+func TestTimeBeforeARestorePostponesEachDate(t *testing.T) {
+	const date = 1_900_000_000
+	control := newFixture(t, 0)
+	accountID := control.expectResult(nil, &pb.CreateAccount{Name: "acme"})
+	store := control.group.CloneStore()
+	rules := []*metadatapb.LifecycleRule{{ExpirationUnixSeconds: date, ExpirationControlSeconds: date}, {ExpirationDays: 1}}
+	control.state.buckets.put(store, &pb.Bucket{
+		Id: 1, Name: "bucket", AccountId: accountID, Properties: &metadatapb.BucketProperties{Lifecycle: &metadatapb.Lifecycle{Rules: rules}},
+	})
+	backupTime := control.group.GetTime()
+	control.group.AdvanceTime(time.Hour)
+	rules = control.restoreStore(store, Restoration{BackupTime: backupTime}).GetBucket(1).GetProperties().GetLifecycle().GetRules()
+	if rules[0].GetExpirationControlSeconds() != date+3600 || rules[0].GetExpirationUnixSeconds() != date || rules[1].GetExpirationControlSeconds() != 0 {
+		t.Errorf("the restored rules are %v, expected only the control time of the date to be an hour later", rules)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/model/lifecycle"
 	"github.com/nimbara/nimbara/internal/model/record"
 	"github.com/nimbara/nimbara/internal/model/settings"
 	"github.com/nimbara/nimbara/internal/replication"
@@ -116,6 +117,11 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 		return err
 	}
 	change.recordRestoredBackup(restoration.BackupTime)
+	for _, bucket := range state.ListBucketsWithLifecycle() {
+		bucket = proto.CloneOf(bucket)
+		lifecycle.PostponeDates(bucket.GetProperties().GetLifecycle().GetRules(), restoration.Time.Sub(restoration.BackupTime))
+		state.buckets.put(store, bucket)
+	}
 	store.Delete(growthKey) // The restored cluster has its own coordinators.
 	if restoration.Incarnation.IsTrial {
 		// No coordinator dials an offline node.

@@ -28,3 +28,12 @@ func SetControlDates(rules, previousRules []*metadatapb.LifecycleRule, clockOffs
 		}
 	}
 }
+
+// PostponeDates keeps a jump of the control time by delay from counting toward the dates of rules.
+func PostponeDates(rules []*metadatapb.LifecycleRule, delay time.Duration) {
+	for _, rule := range rules {
+		if rule.GetExpirationUnixSeconds() != 0 {
+			rule.ExpirationControlSeconds += int64(delay / time.Second)
+		}
+	}
+}
