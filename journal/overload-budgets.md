@@ -54,3 +54,17 @@ but the third row shows that the probes account for the gain.
 | ad2f78fe without probes | 5.4 s | 24 s; 26 s | 0; 0 |
 
 The remaining 3.7 s is repair itself saturating the nodes, which these budgets do not address.
+
+## Repair during one account's overload
+
+Three coordinators, a gateway and a worker had 2 processors each, beside 140 nodes on a machine with a load of 100 to 240. One account repeated a request on 4,000 connections, of which the gateway refused a part.
+The table has repaired segments of 8 KiB a second, from single windows of 2.5 to 13 s.
+
+| Overload | Injured segments | Background repair |
+|---|---|---|
+| None | 3,490, 5,747, 5,991 | 508, 511 |
+| GETs | 4,088 | 489 |
+| Listings | 228 in the first 3.5 s of one repair; 6,100 over 13 s of another | 509 |
+| Batch deletions | 3,517 | The queue ended within the window |
+
+So repair kept over half of its rate, except in one short window that did not repeat. With one gateway, the coordinators may not have been saturated.

@@ -18,4 +18,4 @@ Never refusing a listing's refills was tried, and gained nothing in two pairs of
 
 **Cost.** Within 1 s of a refusal, a request can be refused that would have waited for two thirds of the timeout.
 
-**Test.** `TestOverloadByManyAccountsIsRefusedEarlyAndEvenly`.
+**Tests.** `TestOverloadByManyAccountsIsRefusedEarlyAndEvenly`. `TestGatesKeepTheGoodputAtTenTimesTheirCapacity` is the expected failure of the open part: 12 gates complete 58% in virtual time.

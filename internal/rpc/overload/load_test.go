@@ -1,6 +1,8 @@
 package overload
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nimbara/nimbara/internal/base/fairshare"
+	"github.com/nimbara/nimbara/internal/base/testcheck"
 )
 
 // gateLoad is open-loop traffic on a gate, in virtual time.
@@ -104,46 +107,64 @@ func TestRefusalsEndWithTheOverload(t *testing.T) {
 	})
 }
 
-// Each operation needs all of 12 gates, and 2.5 times their capacity of 100 a second is offered.
+// measureGoodput offers operations for duration seconds. Each needs all of 12 gates, whose capacity is 100 a second.
+func measureGoodput(t *testing.T, offeredPerSecond, duration int) int64 {
+	gates := make([]*Gate, 12)
+	for index := range gates {
+		gates[index] = NewGate(testLimits)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	var successCount atomic.Int64
+	var operations sync.WaitGroup
+	for range offeredPerSecond * duration {
+		request := Request{PermitCount: 1, IsRefusable: true, Rank: random.Float64()}
+		var calls errgroup.Group
+		for _, gate := range gates {
+			networkDelay := time.Duration(random.IntN(20)) * time.Millisecond
+			serviceTime := time.Duration(50+random.IntN(100)) * time.Millisecond
+			calls.Go(func() error {
+				time.Sleep(networkDelay)
+				release, err := gate.AdmitRequest(t.Context(), request)
+				if err == nil {
+					time.Sleep(serviceTime)
+					release()
+				}
+				return err
+			})
+		}
+		operations.Go(func() {
+			if calls.Wait() == nil {
+				successCount.Add(1)
+			}
+		})
+		time.Sleep(time.Second / time.Duration(offeredPerSecond))
+	}
+	goodput := successCount.Load() / int64(duration)
+	operations.Wait()
+	t.Logf("%d operations a second succeeded", goodput)
+	return goodput
+}
+
 func TestOverloadedGatesAdmitTheSameOperations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const duration = 30
-		gates := make([]*Gate, 12)
-		for index := range gates {
-			gates[index] = NewGate(testLimits)
-		}
-		random := rand.New(rand.NewPCG(1, 0))
-		var successCount atomic.Int64
-		var operations sync.WaitGroup
-		for range 250 * duration {
-			request := Request{PermitCount: 1, IsRefusable: true, Rank: random.Float64()}
-			var calls errgroup.Group
-			for _, gate := range gates {
-				networkDelay := time.Duration(random.IntN(20)) * time.Millisecond
-				serviceTime := time.Duration(50+random.IntN(100)) * time.Millisecond
-				calls.Go(func() error {
-					time.Sleep(networkDelay)
-					release, err := gate.AdmitRequest(t.Context(), request)
-					if err == nil {
-						time.Sleep(serviceTime)
-						release()
-					}
-					return err
-				})
-			}
-			operations.Go(func() {
-				if calls.Wait() == nil {
-					successCount.Add(1)
-				}
-			})
-			time.Sleep(4 * time.Millisecond)
-		}
-		goodput := successCount.Load() / duration
-		operations.Wait()
-		t.Logf("%d operations a second succeeded", goodput)
-		if goodput < 70 {
+		if goodput := measureGoodput(t, 250, 30); goodput < 70 {
 			t.Errorf("%d operations a second succeeded, expected at least 70", goodput)
 		}
+	})
+}
+
+func TestGatesKeepTheGoodputAtTenTimesTheirCapacity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the previous test suffices for the race detector")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		bug := testcheck.KnownBug{Name: "limits-1", ExpectedError: errors.New("gates serve calls that another one refuses")}
+		testcheck.ExpectFailure(t, bug, func() error {
+			if goodput := measureGoodput(t, 1000, 15); goodput < 80 {
+				return fmt.Errorf("%d operations a second succeeded, expected at least 80: %w", goodput, bug.ExpectedError)
+			}
+			return nil
+		})
 	})
 }
 
