@@ -28,3 +28,14 @@ Verdicts and the planning of challenges are unchanged.
 segment is not kept, so it is subtracted from the lowest healthy column. The injured columns and the total are exact.
 
 **Test.** `TestHistogramHasTheSegmentsThatWritesInjure`.
+
+The limit of 4,096 bounded the work of a report. The sums are now updated with each write, so the limit is the capacity of the shard's repair queue
+(`TestHistogramHasEveryInjuredUploadThatTheQueueCanHold`). That is at least 32,768 with up to 256 shards. It was not run on separate processes.
+
+## Forecasts ignored the emergency limit
+
+**Cause.** `at-risk` and `--dry-run` divided all bytes by `repair.bandwidth_limit`, so they could overstate the time to safety.
+
+**Fix.** They apply the scheduler's rule to the forecast backlog. An emergency that only urgent segments cause is named, and not part of the times, because the forecast lacks their bytes.
+
+**Test.** `TestForecastUsesTheEmergencyLimitWhereRepairWould`.

@@ -25,3 +25,5 @@ suspensions in 100 exits, in a simulation of the score alone, in which failed pi
 | The last 0.15% | 1 h | 89 | 0 |
 | 1%, uniform | 1 h | 74 | 20 |
 | 2%, uniform | 1 h | 99 | 81 |
+
+**Open (K40).** `TestExitWithDamagedLastPiecesIsNotSuspended` and `TestSampleSeparatesLossesNearItsLimit` are the expected failures.

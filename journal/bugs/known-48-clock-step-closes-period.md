@@ -7,7 +7,7 @@ A model found it by reading. A test confirmed it: the step back closed one perio
 **Fix.** From feature version 3, it closes only in a month after those of its start and its last interval.
 
 **Remains.** The time before a restore and the last 5 s of a killed gateway are not recorded, since no surviving disk has them.
-The manual states both.
+The manual states both. Recording a download before its last byte would put a write of the control group into each one. `TestDownloadIsChargedIfItsGatewayIsKilledASecondLater` is the expected failure.
 
 **Test.** `TestClockStepIntoThePreviousMonthClosesNoPeriod`. It was not run on separate processes, whose clock is the machine's.
 

@@ -9,3 +9,8 @@ The histogram greys the bars that such nodes could injure, and the backlog's cha
 so that viewers cause no listing of all nodes. It can therefore lag a failover by one poll.
 
 **Test.** `TestBrowserShowsNoSafeFleetAfterNodesFailDuringALossOfQuorum/dead_nodes`.
+
+## The commands
+
+`admin nodes` and `admin node show` still said "online". Their text now says "unknown" too. In JSON, `state` remains the replicated one, beside `heartbeat` and `unreported`.
+`TestNodeWithoutAHeartbeatIsNotListedAsOnline` shows it, and both commands did so on separate processes. **Cost:** `node show` lists all nodes once.

@@ -6,4 +6,5 @@ in the last minute, for as long as two shards had no leader.
 **Cause.** A replica that has crashed has only its flushed state, which is up to a minute old, until a leader tells it which entries are committed.
 
 **Open.** Two changes were rejected by reasoning. Refusing such a replica stops all quotas and backdates every charge, which is the worse bug. Applying its log without a leader would
-apply entries that may not be committed. The error is below that of the usual stand-in, the previous interval's report, unless `accounting.interval` is under a minute. No test shows it.
+apply entries that may not be committed. The error is below that of the usual stand-in, the previous interval's report, unless `accounting.interval` is under a minute.
+`TestCrashedReplicaOfAShardWithoutALeaderDoesNotLowerThePay` is the expected failure.

@@ -104,8 +104,8 @@ type injuryTracker struct {
 	segments map[ids.SegmentID]segmentFigures
 	// changes has the segments that were written or deleted during the scan, and is nil after it.
 	changes map[ids.SegmentID]segmentFigures
-	// written is not part of injuries.
-	written map[ids.SegmentID]writtenInjury
+	// written is not part of injuries, and has no segment of segments.
+	written writtenInjuries
 	// beforeLastRecovery is the last value of injuries with a segment below the threshold.
 	injuries, beforeLastRecovery Injuries
 }
@@ -113,7 +113,7 @@ type injuryTracker struct {
 func newInjuryTracker(capacity int, getAssessor func() *ranking.Assessor) *injuryTracker {
 	return &injuryTracker{
 		capacity: capacity, getAssessor: getAssessor,
-		earlyWrites: map[ids.SegmentID]record.View{}, written: map[ids.SegmentID]writtenInjury{},
+		earlyWrites: map[ids.SegmentID]record.View{}, written: writtenInjuries{segments: map[ids.SegmentID]writtenInjury{}},
 		segments: map[ids.SegmentID]segmentFigures{}, changes: map[ids.SegmentID]segmentFigures{},
 	}
 }
@@ -147,6 +147,7 @@ func (tracker *injuryTracker) addScannedSegment(segment record.View, assessment 
 	}
 	if tracker.segments != nil {
 		tracker.segments[segment.GetID()] = figures
+		tracker.written.removeInjury(segment.GetID())
 	}
 }
 
@@ -186,7 +187,7 @@ func (tracker *injuryTracker) deleteSegment(id ids.SegmentID) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	delete(tracker.earlyWrites, id)
-	delete(tracker.written, id)
+	tracker.written.removeInjury(id)
 	tracker.replaceFigures(id, segmentFigures{})
 }
 

@@ -179,3 +179,18 @@ func TestHistogramHasTheSegmentsThatWritesInjure(t *testing.T) {
 		test.checkScans(1, 2)
 	})
 }
+
+func TestHistogramHasEveryInjuredUploadThatTheQueueCanHold(t *testing.T) {
+	const uploadCount = 5000
+	tracker := newInjuryTracker(uploadCount, nil)
+	tracker.setAssessor(&ranking.Assessor{Policy: ranking.Policy{Threshold: 52}})
+	tracker.completeScan(Injuries{})
+	for index := range uploadCount {
+		id := ids.SegmentID{byte(index), byte(index >> 8)}
+		tracker.recordInjury(id, writtenInjury{figures: segmentFigures{exists: true, isInjured: true, health: 40}, isNew: true})
+	}
+	tracker.deleteSegment(ids.SegmentID{})
+	if actual, _, _ := tracker.getInjuries(); actual.HealthHistogram[40] != uploadCount-1 || actual.BelowThresholdCount != uploadCount-1 {
+		t.Errorf("the figures are %+v, expected %d injured segments of health 40", actual, uploadCount-1)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/placement"
 	"github.com/nimbara/nimbara/internal/model/ranking"
@@ -58,7 +59,11 @@ type RepairImpact struct {
 	// InjuredBytes is the traffic until no repairable segment is below repair.threshold.
 	InjuredBytes uint64 `json:"injured_bytes"`
 	// BandwidthLimit is in bytes per second. Without one, the two durations are nil.
-	BandwidthLimit  int64    `json:"bandwidth_limit"`
+	BandwidthLimit int64 `json:"bandwidth_limit"`
+	// EmergencyLimit is 0 unless it would apply: to InjuredBytes with HasLargeBacklog, and otherwise only while a
+	// segment is urgent, which the durations omit.
+	EmergencyLimit  int64    `json:"emergency_bandwidth_limit"`
+	HasLargeBacklog bool     `json:"has_large_backlog"`
 	DurationSeconds *float64 `json:"duration_seconds"`
 	SecondsToSafe   *float64 `json:"seconds_to_safe"`
 	// UsableBytes is the free space of the nodes that remain healthy.
@@ -125,10 +130,7 @@ func (client *Client) AssessChange(ctx context.Context, change *Change) (Impact,
 		return impact, err
 	}
 	segments := &SegmentImpact{MinHealth: ids.TotalPieces}
-	repair := &RepairImpact{
-		BandwidthLimit: settings.RepairBandwidthLimit.Get(assumedView.Settings),
-		UsableBytes:    uint64(ranking.MeasureSpace(assumedView).UsableBytes),
-	}
+	repair := &RepairImpact{UsableBytes: uint64(ranking.MeasureSpace(assumedView).UsableBytes)}
 	pending, err := change.getPendingAssumption()
 	if err != nil {
 		return impact, err
@@ -155,14 +157,32 @@ func (client *Client) AssessChange(ctx context.Context, change *Change) (Impact,
 		return impact, err
 	}
 	repair.HasRoom = repair.WrittenBytes <= repair.UsableBytes && repair.SegmentsWithoutTargets == 0
-	if limit := float64(repair.BandwidthLimit); limit > 0 {
-		repair.DurationSeconds = new(float64(repair.ReadBytes+repair.WrittenBytes) / limit)
-		repair.SecondsToSafe = new(float64(repair.InjuredBytes) / limit)
-	}
+	repair.estimateDurations(assumedView.Settings, int(segments.MinHealth))
 	impact.Segments = segments
 	impact.Repair = repair
 	impact.Hazards = append(impact.Hazards, change.listSegmentHazards(segments)...)
 	return impact, nil
+}
+
+// estimateDurations requires the byte counts. minHealth is that of all segments.
+func (repair *RepairImpact) estimateDurations(values settings.Values, minHealth int) {
+	repair.BandwidthLimit = bandwidth.GetLimit(values, false)
+	if repair.BandwidthLimit == 0 {
+		return
+	}
+	demand := bandwidth.Demand{InjuredBytes: int64(repair.InjuredBytes)}
+	if minHealth < settings.RepairUrgentThreshold.Get(values) {
+		demand.UrgentSegmentCount = 1
+	}
+	var emergency bandwidth.Emergency
+	emergency.ApplyDemand(demand, values)
+	if emergency.IsActive() {
+		repair.EmergencyLimit = bandwidth.GetLimit(values, true)
+	}
+	repair.HasLargeBacklog = emergency.HasLargeBacklog
+	otherBytes := max(0, float64(repair.ReadBytes+repair.WrittenBytes)-float64(repair.InjuredBytes))
+	repair.SecondsToSafe = new(float64(repair.InjuredBytes) / float64(bandwidth.GetLimit(values, emergency.HasLargeBacklog)))
+	repair.DurationSeconds = new(*repair.SecondsToSafe + otherBytes/float64(repair.BandwidthLimit))
 }
 
 // scanShards passes every page of a paged Inspection method to addPage, one page at a time.

@@ -30,6 +30,8 @@ type NodeAudit struct {
 	Score         float64       `json:"score"`
 	ScoreLimit    float64       `json:"score_limit"`
 	Profile
+	// Unreported is Member.IsUnreported. Only GetCurrentNodeAudit sets it.
+	Unreported bool `json:"unreported"`
 	// LastAuditPassedAt is nil if no pass is recorded.
 	LastAuditPassedAt *time.Time `json:"last_audit_passed_at"`
 	// Serving is false from ServiceScoreLimit until the node has recovered.

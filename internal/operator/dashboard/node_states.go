@@ -7,11 +7,8 @@ import (
 	"github.com/nimbara/nimbara/internal/operator/admin"
 )
 
-// stateUnknown is that of a node for which admin.Member.IsUnreported holds. It replaces fleet.StateOnline.
-const stateUnknown fleet.State = "unknown"
-
 // displayedStates are the columns of the region table, and the choices of the node filter.
-var displayedStates = slices.Insert(slices.Clone(fleet.States), 1, stateUnknown)
+var displayedStates = slices.Insert(slices.Clone(fleet.States), 1, admin.StateUnknown)
 
 // listStates returns summary, followed by the node's reachability unless summary implies it.
 func listStates(summary fleet.State, isOffline, isUnreported bool) []fleet.State {
@@ -19,9 +16,9 @@ func listStates(summary fleet.State, isOffline, isUnreported bool) []fleet.State
 	case isOffline && summary != fleet.StateOffline:
 		return []fleet.State{summary, fleet.StateOffline}
 	case isUnreported && summary == fleet.StateOnline:
-		return []fleet.State{stateUnknown}
+		return []fleet.State{admin.StateUnknown}
 	case isUnreported:
-		return []fleet.State{summary, stateUnknown}
+		return []fleet.State{summary, admin.StateUnknown}
 	default:
 		return []fleet.State{summary}
 	}

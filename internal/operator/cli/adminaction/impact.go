@@ -38,6 +38,11 @@ func FormatRepairImpact(repair *admin.RepairImpact) []string {
 			admin.FormatSeconds(*repair.SecondsToSafe),
 		)
 	}
+	if emergencyLimit := humanize.Bytes(uint64(repair.EmergencyLimit)); repair.HasLargeBacklog {
+		duration += fmt.Sprintf(" at the emergency limit of %s/s", emergencyLimit)
+	} else if repair.EmergencyLimit > 0 {
+		duration += fmt.Sprintf("; less because of the emergency limit of %s/s while a segment is urgent", emergencyLimit)
+	}
 	room := "enough"
 	if !repair.HasRoom {
 		room = "not enough"

@@ -154,7 +154,7 @@ func TestStatusAndNodesSumAllShardsOrNone(t *testing.T) {
 	expectOutput(t, "status", "30 total", "1 online", "80 27 ####", "the circuit breaker is open", "uploads_refused")
 	expectOutput(t, "nodes --json", `"node_id": "0000`, `"state": "online"`, `"region": "north"`, `"vetted": false`,
 		`"piece_count": 30`, `"audits_passed": 7`, `"audits_failed": 2`, `"audits_pending": 1`)
-	expectOutput(t, "nodes", "online north "+cluster.Leader.Address+" no unknown 30 7 2 1")
+	expectOutput(t, "nodes", "unknown north "+cluster.Leader.Address+" no unknown 30 7 2 1")
 	expectOutput(t, "nodes --state offline --json", "[]")
 	expectOutput(t, "nodes --region south", `ERROR: --region "south" matches no node`)
 

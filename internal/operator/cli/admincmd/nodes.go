@@ -77,7 +77,7 @@ func writeNodes(output io.Writer, nodes []admin.Node) {
 		cli.WriteRow(
 			output,
 			node.NodeID.String()[:idPrefixLength],
-			node.Facts.DescribeState(),
+			admin.DescribeState(node.Facts, node.IsUnreported()),
 			node.Region,
 			node.Address,
 			formatBool(node.Vetted),

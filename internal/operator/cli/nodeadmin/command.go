@@ -19,7 +19,7 @@ const nodeArgumentHelp = "\n\nNODE is a node ID from \"nimbara admin nodes\", or
 func NewCommand() *cobra.Command {
 	show := adminaction.Bind(newNodeCommand("show", "Show a node's audit score, pending challenges and failures"),
 		func(ctx context.Context, invocation adminaction.Invocation) (admin.NodeAudit, error) {
-			return invocation.Client.GetNodeAudit(ctx, invocation.Arguments[0])
+			return invocation.Client.GetCurrentNodeAudit(ctx, invocation.Arguments[0])
 		}, writeReport)
 	return cli.NewGroup("node", "Inspect or change storage nodes", show, newRotateKeyCommand(), newAssignCommand(),
 		newDrainCommand(), newRetireCommand(), newMaintenanceCommand(), newSuspendCommand(), newReinstateCommand())

@@ -19,7 +19,7 @@ func writeReport(output io.Writer, report admin.NodeAudit) {
 	cli.WriteRow(output, "Payout address", cmp.Or(report.PayoutAddress, "none"))
 	cli.WriteRow(output, "Join token", cmp.Or(report.TokenID, "unknown"))
 	cli.WriteRow(output, "State", fmt.Sprintf("%s (vetted: %t, paid: %t)",
-		report.State.DescribeWith(report.Offline), report.Vetted, report.Paid))
+		admin.DescribeState(report.Facts, report.Unreported), report.Vetted, report.Paid))
 	for _, notice := range report.Facts.ListNotices() {
 		cli.WriteRow(output, "Notice", notice.Name+": "+notice.Meaning)
 	}
