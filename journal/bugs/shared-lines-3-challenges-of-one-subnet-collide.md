@@ -25,18 +25,19 @@ subnet, so the selected node now takes the priority of the most urgent one (`Tes
 A model compared the simulation with v0.4.0, and found that one challenge at a time divided the rate of evidence by the number of nodes, even for refusals.
 
 **Fix.** A subnet's concurrency limit is the rate of its fastest served piece since the last failure, divided by the minimum rate. A challenge that fails within that limit has not collided, so one
-concurrent round at the failing nodes follows. A failure in it also counts for up to two intervals of waiting, so a verdict still takes 140 s. A single failing node makes its subnet contended
+concurrent round at the failing nodes follows. A failure in it also counts for up to two intervals of waiting, so a verdict still takes 140 s. On a line that serves a piece slowly, a round has only the nodes that have failed alone. A single failing node makes its subnet contended
 after a collision, because the spare challenges of its neighbours could keep a slow line busy.
 
 | Simulation | v0.4.0 | One at a time | Now |
 |---|---|---|---|
 | Mean minutes to the last verdict on 12 nodes of a subnet that refuse (40 trials) | 2.1 | 29.2 | 2.2 |
 | That stall | 2.2 | 31.9 | 2.3 |
-| That are intermittent (longest) | 7.3 (8.3) | 18.7 (42.1) | 7.6 (12.6) |
+| That are intermittent (longest) | 7.3 (8.3) | 18.7 (42.1) | 8.2 (11.3) |
 | That trickle (longest) | 22.0 (26.9) | 70.2 (80.6) | 19.7 (32.3) |
 | That trickle and are not read (10 trials) | 461 | 62 | 33 |
 | Minutes until 750 nodes in subnets of 16 have recovered (4 trials) | 3.7 | 7.0 to 7.7 | 4.2 to 4.5 |
 | Trials of 100 with a verdict on 10 honest nodes of a subnet on 110 kB/s, after an outage of 25, 60 or 90 s | 100 | 0 | 0 |
+| The same for 8 honest nodes beside 4 that stall | 100 | 0 | 0 |
 | Trials of 1,000 with a verdict on 6 honest nodes of different subnets on 110 kB/s | 468 | 456 | 241 |
 | The same for 10 on 180 kB/s; 6 on 150; 3 on 106 | 275; 2; 0 | 243; 1; 1 | 161; 4; 1 |
 | Seconds to the verdict on a node that serves only retries: 99th percentile in four runs of 10,000 trials | 216 to 221 | Not run | 219 to 225 |
@@ -44,9 +45,11 @@ after a collision, because the spare challenges of its neighbours could keep a s
 Two differences that smaller samples had shown were noise: 42 against 36 verdicts in 100 trials, and 4 against 3 minutes for retries. In v0.4.0, the latter percentile of 200 trials ranges from 199 to 249 s.
 
 **What failed.** A fixed weight of 2 for a round gave verdicts after 110 s, and to honest nodes in 43 of 100 outages of 90 s. Rounds of only those nodes that had failed a piece challenge left
-others waiting for up to 49 minutes. Rounds after a served piece were rejected by reasoning: they would repeat on a line that carries a few challenges, but not all.
+others waiting for up to 49 minutes. Rounds of all failing nodes on a slow line gave those 8 honest nodes a verdict in 51 trials, and taking small pieces as the sign of such a line cost 7 minutes
+for 12 that trickle. Rounds after a served piece were rejected by reasoning: they would repeat on a line that carries a few challenges, but not all.
 
-**Tests.** `TestNodesOfOneSubnetDoNotDelayTheirVerdicts`, `TestLargeSubnetsRecoverFromAnOutageInMinutes`, `TestConcurrentRoundsEndWithTheOutageOfASlowLine` and
+**Tests.** `TestNodesOfOneSubnetDoNotDelayTheirVerdicts`, `TestLargeSubnetsRecoverFromAnOutageInMinutes`, `TestConcurrentRoundsEndWithTheOutageOfASlowLine`,
+`TestStallingNodesDoNotMakeTheirNeighboursOnASlowLineUnserving` and
 `TestSpareChallengesOfASubnetDoNotMakeItsOnlyFailedNodeUnserving`. None of it was run on real slow links.
 
 **Cost.** A subnet recovers 30 to 50 s later than in v0.4.0, because it measures its line first. A subnet's outage of 140 s that heartbeats do not show again ends in verdicts, as for any node.

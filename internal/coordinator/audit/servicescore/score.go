@@ -188,6 +188,8 @@ type roleScore struct {
 	// isRoundChallenge is set if that challenge belongs to a concurrent round of the node's subnet. The last other one began at slotTakenAt.
 	isRoundChallenge bool
 	slotTakenAt      clustertime.Time
+	// hasFailedAlone holds from an unserved whole piece within the concurrency limit of the node's subnet until the scores of reads are 0.
+	hasFailedAlone bool
 }
 
 func (score *roleScore) addFailingReporter(name string) {
@@ -343,6 +345,7 @@ func (score *roleScore) updateVerdict() {
 			score.hasSecondFailingReporter = false
 		}
 		score.includesCongestion = false
+		score.hasFailedAlone = false
 		score.slow = slowChallenges{}
 		if score.firstChallenges.value < recurrenceResetLimit {
 			score.recurrenceCount = 0

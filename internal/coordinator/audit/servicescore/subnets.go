@@ -20,6 +20,8 @@ const (
 	maxLineNodeCount = 16
 	// An unserved challenge of a concurrent round also counts for the intervals that it has waited, up to maxRoundWeight in all.
 	maxRoundWeight = 3
+	// A line of fastLineRateMultiple times the minimum rate carries the challenges of maxLineNodeCount nodes, with their idle times.
+	fastLineRateMultiple = 5
 	// Few challenged pieces exceed largePieceFactor times their mean size.
 	largePieceFactor = 8
 )
@@ -42,6 +44,9 @@ type subnetState struct {
 	lastResultAt clustertime.Time
 	// rateMultiple is the highest rate of a served challenge since the last unserved one, in multiples of the minimum rate.
 	rateMultiple int
+	// isLineSlow is set if the last large served piece had less than fastLineRateMultiple. The line then works and cannot carry a
+	// round, so a node takes part in none for the failures of its neighbours.
+	isLineSlow bool
 	// hasCollision is mayHaveCollided of the last unserved challenge.
 	hasCollision bool
 	// Before concurrentRoundUntil, the limit does not apply to nodes that have served no large read since a failure.
@@ -68,7 +73,11 @@ func (subnet *subnetState) countFreeSlots(policy *Policy, role Role, now cluster
 
 // isInConcurrentRound reports whether a challenge at the node of score is exempt from the concurrency limit.
 func (subnet *subnetState) isInConcurrentRound(score *roleScore, now clustertime.Time) bool {
-	return subnet != nil && now < subnet.concurrentRoundUntil && (score.unservedChallengeBytes > 0 || score.isFailing())
+	if subnet == nil || now >= subnet.concurrentRoundUntil {
+		return false
+	}
+	isFailing := score.unservedChallengeBytes > 0 || score.isFailing()
+	return isFailing && (score.hasFailedAlone || !subnet.isLineSlow)
 }
 
 // recordSubnetChallenge follows the start of a whole piece. It ignores a node whose subnet is unknown.
@@ -119,11 +128,18 @@ func (tracker *Tracker) recordSubnetResult(policy *Policy, node *fleet.Node, rol
 	if result.VerifiedBytes == result.RequestedBytes {
 		// The duration includes the wait for a report, so the rate is a lower bound.
 		duration := max(now.Sub(ended.startedAt), policy.GetReportInterval())
-		subnet.rateMultiple = max(subnet.rateMultiple, int(policy.GetTransferTime(result.VerifiedBytes)/duration))
+		rateMultiple := int(policy.GetTransferTime(result.VerifiedBytes) / duration)
+		subnet.rateMultiple = max(subnet.rateMultiple, rateMultiple)
+		// A smaller piece arrives in time at half of the minimum rate, and so also from a node that trickles.
+		if policy.GetTransferTime(result.VerifiedBytes) > policy.ResponseTimeout {
+			subnet.isLineSlow = rateMultiple < fastLineRateMultiple
+		}
 		return
 	}
 	subnet.rateMultiple = 0
 	subnet.hasCollision = ended.mayHaveCollided
+	score := &tracker.getNode(node).scores[role]
+	score.hasFailedAlone = score.hasFailedAlone || !ended.mayHaveCollided
 	if subnet.isContended && !ended.mayHaveCollided {
 		// Each reporter reports in this time, and roleScore.earliestChallengeAt allows no second challenge in it.
 		subnet.concurrentRoundUntil = now.Add(policy.Interval * 3 / 4)

@@ -90,3 +90,24 @@ func TestSpareChallengesOfASubnetDoNotMakeItsOnlyFailedNodeUnserving(t *testing.
 		}
 	}
 }
+
+// Each challenge that a stalling node fails alone starts a concurrent round.
+func TestStallingNodesDoNotMakeTheirNeighboursOnASlowLineUnserving(t *testing.T) {
+	t.Parallel()
+	const lastHonest, lastStalling = 8, 12
+	for trial := range uint64(20) {
+		nodes := newFleetWithSharedSubnet(trial, lastStalling)
+		line := sharedLine{lastHonest, 110_000, map[lineTransferKey]*lineTransfer{}}
+		nodes.runFor(time.Minute, 0)
+		nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, _ uint64) bool {
+			return alias > lastHonest && alias <= lastStalling
+		})
+		nodes.failAuditsUpTo(lastStalling)
+		for range 30 * time.Minute / nodes.getStep() {
+			line.runStep(nodes)
+		}
+		if nodes.unservingCount != lastStalling-lastHonest {
+			t.Errorf("trial %d has %d verdicts, expected %d", trial, nodes.unservingCount, lastStalling-lastHonest)
+		}
+	}
+}
