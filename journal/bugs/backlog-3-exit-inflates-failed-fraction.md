@@ -27,3 +27,5 @@ suspensions in 100 exits, in a simulation of the score alone, in which failed pi
 | 2%, uniform | 1 h | 99 | 81 |
 
 **Open (K40).** `TestExitWithDamagedLastPiecesIsNotSuspended` and `TestSampleSeparatesLossesNearItsLimit` are the expected failures.
+A sample of 1,024 cannot separate the losses on both sides of its limit. By calculation, 4,096 challenges would disqualify 2% of the exits that lack 0.39%, instead of 11%,
+for four times the storage and the traffic, and would still err near 0.6%. That was not built.
