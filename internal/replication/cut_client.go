@@ -266,8 +266,8 @@ func (cutter *Cutter) TakeCut(
 	return cut
 }
 
-// requestCut returns the first result. After each timeout without one it also asks the next of cutterNames, so a frozen
-// coordinator costs one timeout, and a slow one loses no progress.
+// requestCut returns the first result. After each timeout without one it also asks another of cutterNames that has answered
+// a probe, so any number of frozen coordinators costs one timeout, and a slow one loses no progress.
 func requestCut(
 	ctx context.Context, coordinators map[string]grpc.ClientConnInterface, cutterNames []string, timeout time.Duration,
 ) (*pb.TakeCutResponse, error) {
@@ -284,21 +284,36 @@ func requestCut(
 	}
 	results := make(chan callResult, len(cutterNames))
 	request := &pb.TakeCutRequest{Coordinators: slices.Sorted(maps.Keys(coordinators)), TimeoutNanos: int64(timeout)}
-	for index := 0; ; index++ {
-		if index < len(cutterNames) {
-			calls.Go(func() {
-				response, err := pb.NewCoordinatorAdminClient(coordinators[cutterNames[index]]).TakeCut(ctx, request)
+	responsiveNames := make(chan string, len(cutterNames))
+	responsiveNames <- cutterNames[0]
+	unprobedNames := cutterNames[1:]
+	for {
+		calls.Go(func() {
+			select {
+			case <-ctx.Done():
+			case name := <-responsiveNames:
+				response, err := pb.NewCoordinatorAdminClient(coordinators[name]).TakeCut(ctx, request)
 				if err != nil {
-					err = fmt.Errorf("coordinator %s: %w", cutterNames[index], err)
+					err = fmt.Errorf("coordinator %s: %w", name, err)
 				}
 				results <- callResult{response, err}
-			})
-		}
+			}
+		})
 		select {
 		case result := <-results:
 			return result.response, result.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("coordinator %s: %w", cutterNames[0], ctx.Err())
 		case <-time.After(timeout):
 		}
+		for _, name := range unprobedNames {
+			calls.Go(func() {
+				if _, err := pb.NewCoordinatorAdminClient(coordinators[name]).PrepareCut(ctx, &pb.PrepareCutRequest{}); err == nil {
+					responsiveNames <- name
+				}
+			})
+		}
+		unprobedNames = nil
 	}
 }
 

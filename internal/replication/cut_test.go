@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -133,6 +134,34 @@ func measureSlowCut(t *testing.T, callDelay, timeout time.Duration) (duration ti
 		return replication.NewCutter(2).TakeCut(ctx, coordinators, []string{member.Name}, timeout).CheckConsistent()
 	})
 	return duration
+}
+
+// scriptedCutter answers every call with an empty reply, or none while it is frozen.
+type scriptedCutter struct {
+	grpc.ClientConnInterface
+	isFrozen bool
+}
+
+func (cutter scriptedCutter) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.CallOption) error {
+	if cutter.isFrozen {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func TestFrozenZoneDelaysACutByOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coordinatorCount, frozenCount = 18, 6
+		coordinators := map[string]grpc.ClientConnInterface{}
+		for index := range coordinatorCount {
+			coordinators[string(rune('a'+index))] = scriptedCutter{isFrozen: index < frozenCount}
+		}
+		startedAt := time.Now()
+		replication.NewCutter(cutGroupCount).TakeCut(t.Context(), coordinators, slices.Sorted(maps.Keys(coordinators)), cutTimeout)
+		if duration := time.Since(startedAt); duration != cutTimeout {
+			t.Errorf("the cut took %s, expected %s", duration, cutTimeout)
+		}
+	})
 }
 
 func TestCutWaitsForASlowLeader(t *testing.T) {

@@ -31,7 +31,7 @@ The time for confirming the marks follows the measured round trip, and the secon
 The loads differ, so that shows no size of the gain. With 18 kills and freezes, `BenchmarkContinuousBackup` then had a worst age of 4.1 s.
 
 **What remains.** A cut and its changes take about seven consecutive round trips. With a compiler on the same three cores, a coordinator's call to *itself* once took 2.2 s, and points are then over 10 s apart.
-Overlapping cuts would delay writes for most of the time, and were not tried. `TestCutOfOverloadedCoordinatorsTakesUnder10Seconds` is an expected failure.
+No asynchronous backup is newer than its calls are slow, so a fix could only raise the slowness at which that begins. Overlapping cuts would delay writes for most of the time, and were not tried. `TestCutOfOverloadedCoordinatorsTakesUnder10Seconds` is an expected failure.
 
 **Cost.** Such coordinators can delay writes for up to 2 s for a cut, and balance their groups more slowly.
 

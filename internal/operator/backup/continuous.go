@@ -95,7 +95,7 @@ type clusterView struct {
 	connections map[string]grpc.ClientConnInterface
 }
 
-// listCutters returns the coordinators in the order in which they are asked for a cut. The control leader is usually in
+// listCutters returns the coordinators, of which the first is asked for a cut. The control leader is usually in
 // the central zone, where the round trips to the others are shortest. After failed rounds, they take turns.
 func (view *clusterView) listCutters(failedRoundCount int) []string {
 	names := slices.Sorted(maps.Keys(view.connections))
