@@ -10,6 +10,8 @@
 
 **Test.** `TestRestorationWithdrawsWhatALaterStateHasWithdrawn` and `TestRestoreToAnEarlierPointKeepsLaterRevocations`.
 
+**Sibling,** found by reading. Damage after the point made it use an earlier state, and say nothing. It now warns, as `TestDamageAfterTheRestorePointIsNamedAsALossOfRevocations` shows.
+
 **What remains.** A revocation after the archive's end is lost like any other write, so [the access lock](../access-lock.md) asks the operator to repeat it.
 `TestRestoreKeepsARevocationFromAfterTheEndOfItsBackup` is the expected failure. Compare two executions that differ only in a revocation just before all coordinators are destroyed. Unless the
 revocation waited for a copy outside them, the restore has the same input in both, and must keep the key in one. So a fix must make revocations wait, or fail, while that copy is unavailable:

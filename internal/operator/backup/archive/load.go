@@ -49,7 +49,11 @@ type Point struct {
 	overlay *Overlay
 	// laterControlStates is in ascending order, and may need damaged files.
 	laterControlStates []listedPoint
+	// mayLackLaterStates holds once a later checkpoint, or a file that one needs, was found damaged.
+	mayLackLaterStates bool
 }
+
+const laterDamageWarning = "the backup is damaged after the restore point, so the restore may miss later revocations: repeat them before the unlock"
 
 // loader records in files what it finds damaged, and searches again.
 type loader struct {
@@ -95,6 +99,9 @@ func Load(ctx context.Context, directory string, options LoadOptions) (*Point, e
 			return compareControlStates(state, point.listed) <= 0
 		})
 		slices.SortFunc(point.laterControlStates, compareControlStates)
+		point.mayLackLaterStates = slices.ContainsFunc(list.damagedFiles, func(damage damagedFile) bool {
+			return damage.offset >= point.listed.file.offset
+		})
 		return point, nil
 	}
 }
@@ -255,7 +262,8 @@ func (point *Point) WriteDump(destination io.Writer, group ids.GroupID) error {
 func (point *Point) Close() error { return point.overlay.Close() }
 
 // VisitLaterControlStates calls visit with the last whole state of the control group in each of its logs that has a
-// later checkpoint, the newest first. Such a Point has only that group, and is valid during the call.
+// later checkpoint, the newest first. Such a Point has only that group, and is valid during the call. It adds to
+// point.Warnings if damage can hide a newer state.
 func (point *Point) VisitLaterControlStates(ctx context.Context, visit func(later *Point, hasSameLog bool) error) error {
 	var visited []listedPoint
 	for _, listed := range slices.Backward(point.laterControlStates) {
@@ -264,6 +272,7 @@ func (point *Point) VisitLaterControlStates(ctx context.Context, visit func(late
 		}
 		later, err := point.search.loadControlState(ctx, listed)
 		if errors.Is(err, errIncompletePoint) {
+			point.mayLackLaterStates = true
 			continue
 		} else if err != nil {
 			return err
@@ -272,6 +281,9 @@ func (point *Point) VisitLaterControlStates(ctx context.Context, visit func(late
 			return err
 		}
 		visited = append(visited, listed)
+	}
+	if point.mayLackLaterStates {
+		point.Warnings = append(point.Warnings, laterDamageWarning)
 	}
 	return nil
 }

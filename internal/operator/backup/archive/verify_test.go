@@ -117,3 +117,28 @@ func TestControlStateAfterTheLastRestorePointIsVisited(t *testing.T) {
 		t.Errorf("the later control state is %q (%v), expected the row after the restore point", dump.Bytes(), err)
 	}
 }
+
+func TestDamageAfterTheRestorePointIsNamedAsALossOfRevocations(t *testing.T) {
+	t.Parallel()
+	for _, damagedSuffix := range []string{"", changesSuffix, pointsSuffix} {
+		model := newModelBackup(t)
+		until := model.addWrittenPoint(0)
+		model.addWrittenPoint(0)
+		model.writeRow(ids.ControlGroup, "key", "revoked")
+		model.addPoint()
+		if damagedSuffix != "" {
+			path := model.listPaths(damagedSuffix)[0]
+			content, err := os.ReadFile(path)
+			testcheck.RequireNoError(t, err)
+			content[len(content)-1] ^= 1
+			testcheck.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		}
+		point, err := Load(t.Context(), model.directory, LoadOptions{Until: until, TemporaryDirectory: t.TempDir()})
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, point.VisitLaterControlStates(t.Context(), func(*Point, bool) error { return nil }))
+		if expected := damagedSuffix != ""; slices.Contains(point.Warnings, laterDamageWarning) != expected {
+			t.Errorf("with damage in %q the warnings are %q, expected laterDamageWarning to be %t", damagedSuffix, point.Warnings, expected)
+		}
+		testcheck.RequireNoError(t, point.Close())
+	}
+}
