@@ -2,6 +2,7 @@ package reconciliation
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -129,6 +130,21 @@ func (f fixture) createUpload(bucket uint64) {
 		Id: id[:], Deadline: int64(now.Add(time.Minute)), BucketId: bucket, Key: "key",
 		Operation: &shardpb.Mutation_CreateUpload{CreateUpload: &shardpb.CreateUpload{}},
 	}}})
+}
+
+// Only the lost entries had the bucket's name.
+func TestShardKeepsTheRowsOfABucketWhoseCreationAnOverrideHasLost(t *testing.T) {
+	const lostBucket = 1
+	f := newFixture(t)
+	f.createUpload(lostBucket)
+	testcheck.RequireNoError(t, f.reconcileObjects(t.Context(), f.shard, 1))
+	bug := testcheck.KnownBug{Name: "history-7", ExpectedError: errors.New("the shard removes the bucket")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		if f.readSeals()[lostBucket].GetAttempt() == metadata.RemovalAttempt {
+			return bug.ExpectedError
+		}
+		return nil
+	})
 }
 
 func TestObjectPassRunsOncePerIncarnation(t *testing.T) {
