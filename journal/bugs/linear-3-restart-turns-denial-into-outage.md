@@ -15,3 +15,5 @@ a stored result. So an attempt whose connection broke no longer hides those eith
 **Open (K44).** A put whose bucket is deleted and created again meanwhile still fails as unavailable, which clients retry. Its plaintext is gone, so it cannot be
 repeated. Answering `NoSuchBucket` was tried and dropped: a lagging control replica can start an upload with the ID of a bucket that was replaced before the
 put began. `TestPutThatOverlapsTheRecreationOfItsBucketIsNoOutage` is expected to fail.
+Two further fixes were considered and not built. A shard could store the time of its seal, and answer `NoSuchBucket` to an earlier ticket of its current term; S3 clients would then
+fail where their retry now succeeds. Keeping the plaintext until the commit would hold memory during every outage of a shard.
