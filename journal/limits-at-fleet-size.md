@@ -29,7 +29,9 @@ The bugs showed with 2 cores each, after a partition of all nodes for 45 s. The 
 
 In the second row each coordinator closed 225,000 waiting handshakes at its limit, and still computed each. Whether the separate queue made that worse is not known.
 
-**Not explained or changed.** A partition of 55 s caused the repair of 22% of the segments, which were urgent while the nodes returned. After a reconnection, one coordinator kept half of all nodes.
+A partition of 55 s caused the repair of 22% of the segments, which were urgent while the nodes returned. That is the [accepted cost](repair-progress.md#returning-nodes) of urgent repair that never waits.
+
+**Not explained or changed.** After a reconnection, one coordinator kept half of all nodes.
 
 ## Why does goodput collapse far beyond the capacity (K30)?
 

@@ -60,6 +60,17 @@ The waste is the repair rate times the time in which segments are readable and u
 | Waits | 0 | 0 | 0 |
 | Does not wait | 345 | 34.6 MB | 10.5 MB |
 
+Without a limit, the waste can exceed a small cluster's content. At e2a7de2c, all 98 nodes were frozen for 55 s, with 10,000 segments of 29 KiB and one worker on a loaded machine.
+The rows are consecutive, so the later ones found sources in the worker's cache.
+
+| Nodes resumed over | All online after | Repairs | Read | Written |
+|---|---|---|---|---|
+| 0 s | 5 s | 4,868 | 178 MB | 58 MB |
+| 5 s | 6 s | 9,327 | 145 MB | 91 MB |
+| 30 s | 31 s | 13,699 | 13 MB | 87 MB |
+
+No counter of bytes rose after the last node was online. So the waste follows the workers' rate and the duration of the return, and not the number of segments.
+
 ## Leases across a failover
 
 Leases exist only in the memory of a shard's leader, so a new leader leased running jobs again. In one of 50 seeds of `faults`, a shard

@@ -11,8 +11,9 @@ attempts fail, so the shard demotes them within seconds. One group of each worke
 **Failed attempt.** Exempting only demoted attempts from the timeout never salvaged a segment on slow holders, because the trial retries keep giving it an urgent rank.
 
 **Tests.** `TestSalvageAttemptsAtHungHoldersDelayOtherRepairsOnlyBriefly` fails without the fix, and `TestHoldersThatExceedTheProbeTimeoutStillSupplyTheirPieces` with that first attempt.
-In the scenario, the 300 segments are repaired within 10 s.
+In the scenario, the 300 segments are repaired within 10 s, whether the nodes are suspended or unserving.
 
 **Cost.** Holders that need over 5 s for a share serve one group of each worker at a time. An attempt that would succeed can fail for 30 s, if it shares a holder with a stalled one.
 
 **What remains.** Until their verdict, hung holders count as healthy. A segment that needs one of them is then an ordinary repair, and keeps its memory until its reads time out.
+`TestHungHoldersWithoutAVerdictDelayNoOtherRepair` is the expected failure. The timer of the probes does not suit such reads, which also wait behind lower healths on a slow link.

@@ -11,3 +11,6 @@ so the spool did not count as hung either.
 Writes of 4.5 s for each piece likewise kept jobs waiting for memory, without an alert. A write that falls 5 s behind 2 MiB/s now counts as hung.
 
 **Test.** The cases "slow reads" and "slow writes" of `TestUrgentRepairContinuesWhileTheSpoolHangs` fail without the fix.
+
+**The order of the reads.** That case then failed in 6 of 320 runs. The queue ordered pieces by health alone, so the lowest segment filled the wait for the readers with all of its pieces, and rose
+to 53 while others stayed at 40. Reads from the spool now count toward a large segment's position. The last segment stopped being urgent after 38 to 60 s in 120 runs before, and after 32 to 38 s in 400 runs now.

@@ -92,3 +92,23 @@ func TestSegmentsOfALostResponsePrecedeHealthierOnesOfASmallBatch(t *testing.T) 
 		})
 	})
 }
+
+func TestHungHoldersWithoutAVerdictDelayNoOtherRepair(t *testing.T) {
+	const hungCount, blockedCount, segmentSize, health = 10, 4, 1 << 20, 45
+	bug := testcheck.KnownBug{Name: "core-2", ExpectedError: errors.New("a segment that can be read has not been repaired")}
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.workerMemoryBudget = 4 * segmentSize
+		cluster.addSegments(blockedCount, segmentSize, ids.MinimumCommitPieces)
+		cluster.addSegments(1, smallSize, health)
+		cluster.setBehavior(1, hungCount, piecetest.Frozen)
+		time.Sleep(2 * time.Second) // Both shards report their work, so that the lowest health is leased first.
+		cluster.startWorker()
+		time.Sleep(30 * time.Second)
+		testcheck.ExpectFailure(t, bug, func() error {
+			if cluster.listHealths()[blockedCount] == health {
+				return bug.ExpectedError
+			}
+			return nil
+		})
+	})
+}

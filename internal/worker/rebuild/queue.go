@@ -17,8 +17,9 @@ const queueKeyHealthShift = 56
 
 // getQueueKey orders the segments that are not injured only by age, so that new ones do not delay their last pieces
 // without bound. A small segment that is not urgent keeps its position after a receipt, so it is committed once.
+// Reads from the spool count as health, or the lowest segment would fill the queue of a slow disk with all of its pieces.
 func (task *segmentTask) getQueueKey(threshold int) queueKey {
-	health := task.health
+	health := task.health + int(task.loadingCount)
 	if task.isBatched() {
 		health = max(health-task.storedCount, task.lease.urgentThreshold)
 	}

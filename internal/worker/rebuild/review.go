@@ -164,8 +164,15 @@ func (delivery *delivery) assessTask(task *segmentTask) {
 	task.isUnrecoverable = assessment.Counts.IsUnrecoverable()
 	task.isRepaired = assessment.Action == ranking.ActionNone &&
 		task.health >= max(minRepairedHealth, assessor.Threshold, assessor.BackgroundThreshold)
+	if hasLostHealth {
+		delivery.updateQueueKeys(task)
+	}
+}
+
+// updateQueueKeys follows a decrease of the queueKey of task.
+func (delivery *delivery) updateQueueKeys(task *segmentTask) {
 	for _, piece := range task.pieces {
-		if hasLostHealth && piece.queue != nil {
+		if piece.queue != nil {
 			delivery.queue.addPiece(piece, task.getQueueKey(delivery.threshold), delivery.now)
 		}
 	}

@@ -291,6 +291,9 @@ func (delivery *delivery) loadAndSendCall(call *writeCall, spooledWrites []*piec
 	copies := make([]piece, len(spooledWrites))
 	for index, write := range spooledWrites {
 		copies[index] = piece{task: write.piece.task, spoolEntry: write.piece.spoolEntry}
+		if task := write.piece.task; task.isLarge() {
+			task.loadingCount++
+		}
 	}
 	delivery.worker.goroutines.Go(func() {
 		loaded, isHung := delivery.spool.loadPieces(delivery.ctx, delivery.worker.Spool, copies)
@@ -346,6 +349,12 @@ func (spool *spoolState) readPieces(file Spool, pieces []piece, results chan<- l
 
 // handleLoadedPieces drops the pieces that could not be read. It takes the results of loadPieces.
 func (delivery *delivery) handleLoadedPieces(call *writeCall, spooledWrites []*pieceWrite, loaded []loadedPiece, isHung bool) {
+	for _, write := range spooledWrites {
+		if task := write.piece.task; task.isLarge() {
+			task.loadingCount--
+			delivery.updateQueueKeys(task)
+		}
+	}
 	if loaded == nil {
 		delivery.reportSpoolProblem(errSpoolReadHangs)
 	}

@@ -77,6 +77,8 @@ type segmentTask struct {
 	isUrgent bool
 	// hasJob is set while a further job runs, and isFinished once the task has its final result.
 	hasJob, isFinished bool
+	// loadingCount counts the writes of a large segment whose data is being read from the spool.
+	loadingCount uint16
 	// isChanged is set while the task is in delivery.changedTasks.
 	isChanged bool
 	// pieces are neither stored nor dropped, and have no order.
