@@ -208,7 +208,8 @@ func TestHungSpoolReadsDropNoPieceOfAnUnrecoverableSegment(t *testing.T) {
 		cluster.setBehavior(ids.MinimumCommitPieces+1, slowTargetNodeCount, piecetest.Frozen)
 		cluster.startWorker()
 		time.Sleep(6 * time.Second)
-		cluster.setFacts(7, fleet.Offline)
+		// The 27 pieces that each segment then lacks exceed the memory budget together.
+		cluster.setFacts(33, fleet.Offline)
 		time.Sleep(time.Second)
 		cluster.setBehavior(ids.MinimumCommitPieces+1, slowTargetNodeCount, piecetest.Honest)
 		time.Sleep(time.Minute)
