@@ -56,8 +56,10 @@ type Incarnation struct {
 	BackupGeneration uint32 `protobuf:"varint,20,opt,name=backup_generation,json=backupGeneration,proto3" json:"backup_generation,omitempty"`
 	// The number of nodes that may still join by JoinNode.has_outdated_ticket.
 	OutdatedTicketLimit uint32 `protobuf:"varint,21,opt,name=outdated_ticket_limit,json=outdatedTicketLimit,proto3" json:"outdated_ticket_limit,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Whether the surviving state recorded a backup within half of gc.trash_retention. The state machine sets it, from feature version 5 on.
+	HadRecentBackup bool `protobuf:"varint,23,opt,name=had_recent_backup,json=hadRecentBackup,proto3" json:"had_recent_backup,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -193,6 +195,13 @@ func (x *Incarnation) GetOutdatedTicketLimit() uint32 {
 		return x.OutdatedTicketLimit
 	}
 	return 0
+}
+
+func (x *Incarnation) GetHadRecentBackup() bool {
+	if x != nil {
+		return x.HadRecentBackup
+	}
+	return false
 }
 
 // Command is a log entry of the control group's incarnation module.
@@ -753,7 +762,7 @@ var File_restorepb_incarnation_proto protoreflect.FileDescriptor
 
 const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\x8a\x05\n" +
+	"\x1brestorepb/incarnation.proto\x12\x12nimbara.restore.v1\"\xb6\x05\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -772,7 +781,8 @@ const file_restorepb_incarnation_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\f \x01(\bR\risUnconfirmed\x127\n" +
 	"\x15last_confirmed_number\x18\x16 \x01(\x04H\x00R\x13lastConfirmedNumber\x88\x01\x01\x12+\n" +
 	"\x11backup_generation\x18\x14 \x01(\rR\x10backupGeneration\x122\n" +
-	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimitB\x18\n" +
+	"\x15outdated_ticket_limit\x18\x15 \x01(\rR\x13outdatedTicketLimit\x12*\n" +
+	"\x11had_recent_backup\x18\x17 \x01(\bR\x0fhadRecentBackupB\x18\n" +
 	"\x16_last_confirmed_number\"\xd3\x04\n" +
 	"\aCommand\x12N\n" +
 	"\x11start_incarnation\x18\x01 \x01(\v2\x1f.nimbara.restore.v1.IncarnationH\x00R\x10startIncarnation\x12W\n" +

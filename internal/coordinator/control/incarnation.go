@@ -86,6 +86,7 @@ func (module *incarnationModule) Apply(change *Change, command *restorepb.Comman
 				record.LastConfirmedNumber = previous.LastConfirmedNumber
 			}
 		}
+		record.HadRecentBackup = change.hasRecentBackup(change.FeatureVersion)
 		// A control group that has lost entries has already skipped aliases.
 		return nil, change.startIncarnation(record)
 	case *restorepb.Command_RecordListedNodes:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
+	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/settings"
@@ -17,12 +18,25 @@ const maxRecoveryDetectionTime = time.Hour
 // then until now, for half of node.offline_disqualify_after. Its owner may have removed it after an exit that only
 // the lost entries recorded, so it needs neither a reconciliation nor a sample.
 func (state *State) MayHaveExitedInLostEntries(alias ids.NodeAlias, values settings.Values, now clustertime.Time) bool {
-	node, recoveredAt := state.GetNode(alias), state.GetIncarnationRecord().GetStartedAt()
+	node := state.GetNode(alias)
+	recovery := state.GetIncarnationRecord()
+	recoveredAt := recovery.GetStartedAt()
+	// The lost entries then ended within getExitDelay of any node that had yet to pass its sample.
+	if recovery.GetHadRecentBackup() && recovery.GetKeepsChallenges() && node.GetVacatedAt() == 0 {
+		return false
+	}
 	// A recovery sets OfflineSince to its own time for a node that was offline already.
 	detectionTime := time.Duration(node.GetOfflineSince() - recoveredAt)
 	return state.IsUnlisted(alias) && fleet.Facts(node.GetFacts()).HasAny(fleet.Exiting) && node.GetExitRequestedAt() < recoveredAt &&
 		detectionTime > 0 && detectionTime <= maxRecoveryDetectionTime &&
 		HasBeenOfflineFor(node, settings.NodeOfflineDisqualifyAfter.Get(values)/2, now)
+}
+
+// hasRecentBackup returns restorepb.Incarnation.HadRecentBackup for lost entries of featureVersion. Earlier versions delay no exit.
+func (change *Change) hasRecentBackup(featureVersion uint32) bool {
+	backupTime := change.state.GetLastBackupTime()
+	return featureVersion >= feature.Version5 && backupTime != 0 &&
+		change.Time.Sub(backupTime) < settings.GCTrashRetention.Get(change.settings)/2
 }
 
 // getExitDelay returns the time after now for which a restore can need the pieces of alias, if no slot has named it since its

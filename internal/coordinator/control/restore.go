@@ -76,6 +76,8 @@ type Restoration struct {
 	// AliasGap is at least the number of nodes that joined after the backup. Arrays are
 	// indexed by alias, so aliases cannot start at a floor as the counters do.
 	AliasGap uint32
+	// FeatureVersion is that of the backup.
+	FeatureVersion uint32
 	// AccessLock names the certificates that the restore issues.
 	AccessLock *securitypb.AccessLock
 	// MasterKeys are those of the restored coordinators.
@@ -102,6 +104,7 @@ func (state *State) ApplyRestoration(store kv.Transaction, restoration Restorati
 	}
 	state.ApplyLaterRevocations(store, restoration.LaterStates, restoration.Time)
 	incarnation := proto.CloneOf(restoration.Incarnation)
+	incarnation.HadRecentBackup = change.hasRecentBackup(restoration.FeatureVersion)
 	incarnation.BackupGeneration = uint32(state.GetSecretsGeneration())
 	// A thief's nodes then are never so many that the known ones lack the fleet's lease.
 	incarnation.OutdatedTicketLimit = uint32(len(state.nodes.listMatching(func(node *controlpb.NodeRecord) bool {

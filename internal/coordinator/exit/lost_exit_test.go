@@ -60,8 +60,9 @@ func runRecovery(t *testing.T, absence time.Duration, steps ...string) (fleet.Fa
 	for _, step := range append([]string{"token", "join"}, steps...) {
 		var err error
 		switch groups.AdvanceTime(time.Minute); step {
-		case "recovery":
-			start := &restorepb.Command_StartIncarnation{StartIncarnation: &restorepb.Incarnation{Number: 1}}
+		case "recovery", "short loss":
+			incarnation := &restorepb.Incarnation{Number: 1, KeepsChallenges: step == "short loss"}
+			start := &restorepb.Command_StartIncarnation{StartIncarnation: incarnation}
 			_, err = control.Propose(t.Context(), group, control.TagIncarnation, &restorepb.Command{Operation: start})
 		case "backup":
 			point := &restorepb.Command_RecordRestorePoint{RecordRestorePoint: int64(group.GetTime())}
@@ -90,6 +91,11 @@ func TestExitingNodeThatNeverReturnsAfterARecoveryExits(t *testing.T) {
 	}{
 		"absent since the recovery": {16 * day, []string{"exit", "recovery", "offline"}, true},
 		"backed up since":           {0, slices.Concat([]string{"exit", "recovery", "offline"}, slices.Repeat([]string{"day"}, 16), []string{"backup"}), true},
+		"its sample was due":        {16 * day, []string{"backup", "exit", "short loss", "offline"}, false},
+		"it had passed its sample":  {16 * day, []string{"backup", "exit", "monitor", "short loss", "offline"}, true},
+		"no backup delayed it":      {16 * day, []string{"exit", "short loss", "offline"}, true},
+		"the backup was old":        {16 * day, []string{"backup", "day", "day", "day", "day", "exit", "short loss", "offline"}, true},
+		"the loss was long":         {16 * day, []string{"backup", "exit", "recovery", "offline"}, true},
 		"it may still return":       {14 * day, []string{"exit", "recovery", "offline"}, false},
 		"offline in the backup":     {16 * day, []string{"exit", "offline", "recovery"}, false},
 		"online after the recovery": {16 * day, []string{"exit", "recovery", "day", "offline"}, false},

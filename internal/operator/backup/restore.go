@@ -61,8 +61,9 @@ type Restorer struct {
 	// expiryWarning is empty unless the backup is older than its gc.trash_retention.
 	expiryWarning string
 	// backupGeneration is the generation of the secrets that was active at the time of the backup.
-	backupGeneration ids.SecretsGeneration
-	laterRevocations []string
+	backupGeneration     ids.SecretsGeneration
+	backupFeatureVersion uint32
+	laterRevocations     []string
 }
 
 // RestoreOptions configures NewRestorer.
@@ -187,18 +188,19 @@ func planRestore(backup *source, authority *clustersetup.Authority, options Rest
 		}
 	}
 	return &Restorer{
-		source:            backup,
-		attempt:           attempt,
-		isResumed:         isResumed,
-		bootstrap:         authority.GetBootstrapConfig(),
-		aliasGap:          options.AliasGap,
-		masterKeys:        masterKeys,
-		backupTime:        manifest.CreatedAt,
-		controlStartTime:  controlStartTime,
-		laterRevocations:  summary.laterRevocations,
-		controlBackupTime: manifest.Dumps[ids.ControlGroup].Time,
-		expiryWarning:     expiryWarning,
-		backupGeneration:  summary.generation,
+		source:               backup,
+		attempt:              attempt,
+		isResumed:            isResumed,
+		bootstrap:            authority.GetBootstrapConfig(),
+		aliasGap:             options.AliasGap,
+		masterKeys:           masterKeys,
+		backupTime:           manifest.CreatedAt,
+		controlStartTime:     controlStartTime,
+		laterRevocations:     summary.laterRevocations,
+		controlBackupTime:    manifest.Dumps[ids.ControlGroup].Time,
+		expiryWarning:        expiryWarning,
+		backupGeneration:     summary.generation,
+		backupFeatureVersion: summary.featureVersion,
 		accessLock: &securitypb.AccessLock{
 			// No earlier certificate has this name, so no lost entry has revoked it.
 			AdminName:        fmt.Sprintf("%s-%d", pki.RoleAdmin, authority.Incarnation),
@@ -324,5 +326,6 @@ func (restorer *Restorer) amendControl(store kv.Transaction, now clustertime.Tim
 	return core.ApplyRestoration(store, control.Restoration{
 		Time: now, AliasGap: restorer.aliasGap, Incarnation: restorer.incarnation, AccessLock: restorer.accessLock,
 		BackupTime: restorer.controlBackupTime, MasterKeys: restorer.masterKeys, LaterStates: restorer.source.laterStates,
+		FeatureVersion: restorer.backupFeatureVersion,
 	})
 }

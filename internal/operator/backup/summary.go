@@ -20,11 +20,12 @@ import (
 
 // controlSummary is what a restore needs from the control group's dump before it writes anything.
 type controlSummary struct {
-	membership  *replicationpb.Membership
-	incarnation ids.Incarnation
-	settings    settings.Values
-	revocations []*securitypb.Revocation
-	generation  ids.SecretsGeneration
+	membership     *replicationpb.Membership
+	incarnation    ids.Incarnation
+	settings       settings.Values
+	revocations    []*securitypb.Revocation
+	generation     ids.SecretsGeneration
+	featureVersion uint32
 	// laterRevocations describes the changes from source.laterStates, which revocations includes.
 	laterRevocations []string
 }
@@ -49,6 +50,7 @@ func readControlSummary(backup *source, now clustertime.Time) (controlSummary, e
 		revocations: state.ListRevocations(),
 		generation:  state.GetSecretsGeneration(),
 
+		featureVersion:   header.State.GetFeatureVersion(),
 		laterRevocations: laterRevocations,
 	}, nil
 }
