@@ -15,6 +15,10 @@ and the client repeats them with a new ticket. Each result stays exact, because 
 | Separate processes: a whole request, with 480 entries and 15 KB of tags | 590 to 790 ms | 120 to 390 ms |
 | Another account's slowest request beside 16 such clients | 6.5 s, 8.9 s | 0.6 s |
 
+A single update, overwrite or part of such an object also took milliseconds, and counted as 4 rows of the shard's budget. From feature version 5 no command decodes stored maps, and the entries in a request
+count toward that budget (`TestAttributesCountTowardTheApplyBudget`, `TestUpdatesReplaceOnlyTheirOwnMaps`). Beside 2,000 goroutines of a Go client, another account's slowest request fell from 7.2 to 0.8 s
+with updates of tags, and from 3.9 to 1.0 s with puts (one run each on separate processes).
+
 **Cost.** Clients and gateways of earlier releases report a deferred key as an error, and have not deleted it. That takes about 2 KB of attributes in each of 1,000 versions in one shard.
 
 | Rejected by analysis | Drawback |
@@ -23,4 +27,4 @@ and the client repeats them with a new ticket. Each result stays exact, because 
 | The client splits it, or asks for the deferral | Any other client can still send it |
 | Apply writes only the last value of each row | It does not help for distinct keys |
 
-**Tests.** `TestBatchDeletionRewritesFewLargeRows`, `TestCommandsOnManyRowsDecodeNoAttributes`, `TestOpaqueMapsSurviveRepeatedRewrites` and `TestDeferredDeletionsAreRepeatedUntilOneIsRefused`.
+**Tests.** `TestBatchDeletionRewritesFewLargeRows`, `TestCommandsDecodeNoStoredAttributes`, `TestOpaqueMapsSurviveRepeatedRewrites` and `TestDeferredDeletionsAreRepeatedUntilOneIsRefused`.

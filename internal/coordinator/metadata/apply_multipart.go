@@ -43,8 +43,15 @@ func (apply *applier) readUpload(
 	mutation *shardpb.Mutation, uploadID []byte,
 ) (rowKey []byte, row *shardpb.UploadRow, err error) {
 	rowKey = makeUploadKey(getBucket(mutation), mutation.GetKey(), uploadID)
-	if row, err = readRow[shardpb.UploadRow](apply.store, rowKey); err == nil && row == nil {
+	value, found, err := apply.store.Get(rowKey)
+	switch {
+	case err != nil:
+	case !found:
 		err = reject(shardpb.Rejection_REJECTION_UPLOAD_NOT_FOUND, "upload %x", uploadID)
+	case apply.featureVersion >= feature.Version5:
+		row, err = decodeUploadWithOpaqueMaps(rowKey, value)
+	default:
+		row, err = decodeRow[shardpb.UploadRow](rowKey, value)
 	}
 	return rowKey, row, err
 }

@@ -178,6 +178,7 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 	attributes := &metadatapb.Attributes{}
 	proto.Merge(attributes, row.GetObject().GetAttributes())
 	if update.GetReplaceMetadata() {
+		dropOpaqueMaps(attributes, contentHeadersField, userMetadataField)
 		attributes.ContentHeaders = update.GetAttributes().GetContentHeaders()
 		attributes.UserMetadata = update.GetAttributes().GetUserMetadata()
 	}
@@ -194,6 +195,7 @@ func (apply *applier) updateObject(mutation *shardpb.Mutation, update *shardpb.U
 		apply.recordModification(row)
 	}
 	if update.GetReplaceTags() {
+		dropOpaqueMaps(attributes, tagsField)
 		attributes.Tags = update.GetAttributes().GetTags()
 	}
 	if update.GetChecksum() != nil {

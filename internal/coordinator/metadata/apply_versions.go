@@ -25,10 +25,8 @@ func (apply *applier) newVersionWriter(mutation *shardpb.Mutation, key string) (
 	if err != nil {
 		return nil, err
 	}
-	isBatch := mutation.GetDeleteObjects() != nil || mutation.GetExpireVersions() != nil
 	versions := keyVersions{
-		store: apply.store, bucket: getBucket(mutation), key: key,
-		hasOpaqueMaps: isBatch && apply.featureVersion >= feature.Version5,
+		store: apply.store, bucket: getBucket(mutation), key: key, hasOpaqueMaps: apply.featureVersion >= feature.Version5,
 	}
 	writer := &versionWriter{keyVersions: versions, apply: apply, mutation: mutation, configuration: configuration}
 	return writer, writer.loadCurrent()

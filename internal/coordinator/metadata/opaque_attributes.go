@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,14 +10,17 @@ import (
 )
 
 // The attributes of a row can have over 5,000 map entries, whose decoding and sorted encoding take milliseconds.
-// So the commands and reads that visit many rows use the functions of this file, which decode no map.
+// So apply, and the reads that visit many rows, use the functions of this file, which decode no map.
 
 // The field numbers of shardpb.ObjectRow.Object and shardpb.UploadRow.Upload, of the attributes in each of those two,
-// and of metadatapb.Attributes.Lock.
+// and of the fields of metadatapb.Attributes.
 const (
 	objectField           protowire.Number = 1
 	attributesField       protowire.Number = 7
 	uploadAttributesField protowire.Number = 4
+	contentHeadersField   protowire.Number = 1
+	userMetadataField     protowire.Number = 2
+	tagsField             protowire.Number = 3
 	lockField             protowire.Number = 4
 )
 
@@ -72,21 +74,50 @@ func decodeUploadWithoutAttributes(key, value []byte) (*shardpb.UploadRow, error
 	return decodeRow[shardpb.UploadRow](key, remainder)
 }
 
-// decodeObjectWithOpaqueMaps decodes only the lock of the attributes. Their maps become unknown fields that share
-// the memory of value, so writeRow keeps them. It encodes them after the lock, unlike for a result of decodeRow.
-func decodeObjectWithOpaqueMaps(key, value []byte) (*shardpb.ObjectRow, error) {
-	remainder, encoded := cutAttributes(value, attributesField)
-	row, err := decodeRow[shardpb.ObjectRow](key, remainder)
-	if err != nil || encoded == nil {
-		return row, err
-	}
+// decodeOpaqueAttributes decodes only the lock. The maps become unknown fields that share the
+// memory of encoded, so writeRow keeps them. It encodes them after the lock, unlike the maps of a result of decodeRow.
+func decodeOpaqueAttributes(key, encoded []byte) (*metadatapb.Attributes, error) {
 	encodedMaps, lockRecord, afterLock := cutField(encoded, lockField)
 	if len(afterLock) > 0 {
 		encodedMaps = slices.Concat(encodedMaps, afterLock)
 	}
-	if row.Object.Attributes, err = decodeRow[metadatapb.Attributes](key, lockRecord); err != nil {
-		return nil, fmt.Errorf("the lock: %w", err)
+	attributes, err := decodeRow[metadatapb.Attributes](key, lockRecord)
+	if err == nil {
+		attributes.ProtoReflect().SetUnknown(encodedMaps)
 	}
-	row.GetObject().GetAttributes().ProtoReflect().SetUnknown(encodedMaps)
-	return row, nil
+	return attributes, err
+}
+
+func decodeObjectWithOpaqueMaps(key, value []byte) (*shardpb.ObjectRow, error) {
+	remainder, encoded := cutAttributes(value, attributesField)
+	row, err := decodeRow[shardpb.ObjectRow](key, remainder)
+	if err == nil && encoded != nil {
+		row.Object.Attributes, err = decodeOpaqueAttributes(key, encoded)
+	}
+	return row, err
+}
+
+func decodeUploadWithOpaqueMaps(key, value []byte) (*shardpb.UploadRow, error) {
+	remainder, encoded := cutAttributes(value, uploadAttributesField)
+	row, err := decodeRow[shardpb.UploadRow](key, remainder)
+	if err == nil && encoded != nil {
+		row.Upload.Attributes, err = decodeOpaqueAttributes(key, encoded)
+	}
+	return row, err
+}
+
+// dropOpaqueMaps precedes the replacement of the maps with the numbers fields. Their opaque entries would remain otherwise.
+func dropOpaqueMaps(attributes *metadatapb.Attributes, fields ...protowire.Number) {
+	var kept []byte
+	for encoded := attributes.ProtoReflect().GetUnknown(); len(encoded) > 0; {
+		number, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			size = len(encoded) // A read reports the malformed row.
+		}
+		if !slices.Contains(fields, number) {
+			kept = append(kept, encoded[:size]...)
+		}
+		encoded = encoded[size:]
+	}
+	attributes.ProtoReflect().SetUnknown(kept)
 }

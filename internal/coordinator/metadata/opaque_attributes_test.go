@@ -45,18 +45,39 @@ func (shard *testShard) putObjects(objectCount int, attributes *metadatapb.Attri
 	return deletion
 }
 
+func (shard *testShard) createUploadWithAttributes(key string, attributes *metadatapb.Attributes) (uploadID []byte) {
+	creation := &shardpb.CreateUpload{IdleTimeoutNanos: int64(idleTimeout), Attributes: attributes}
+	mutation := shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_CreateUpload{CreateUpload: creation}})
+	shard.expectMutation(mutation, nil)
+	return mutation.GetId()
+}
+
+func (shard *testShard) newUpdate(key string, update *shardpb.UpdateObject) *shardpb.Mutation {
+	return shard.newMutation(key, &shardpb.Mutation{Operation: &shardpb.Mutation_UpdateObject{UpdateObject: update}})
+}
+
 // A decoded map entry takes at least one allocation.
-func TestCommandsOnManyRowsDecodeNoAttributes(t *testing.T) {
+func TestCommandsDecodeNoStoredAttributes(t *testing.T) {
 	const rowCount = 4
 	attributes := newManyAttributes()
-	createUploads := func(shard *testShard) {
-		for range rowCount {
-			creation := &shardpb.CreateUpload{IdleTimeoutNanos: int64(idleTimeout), Attributes: attributes}
-			shard.expectMutation(shard.newMutation("key", &shardpb.Mutation{Operation: &shardpb.Mutation_CreateUpload{CreateUpload: creation}}), nil)
-		}
-	}
+	var uploadID []byte
 	for name, runCommand := range map[string]func(*testShard, *shardpb.Mutation){
 		"deletion": func(shard *testShard, deletion *shardpb.Mutation) { shard.expectMutation(deletion, nil) },
+		"overwrite": func(shard *testShard, deletion *shardpb.Mutation) {
+			for _, target := range deletion.GetDeleteObjects().GetTargets() {
+				shard.expectMutation(shard.newPut(target.GetKey(), nil), nil)
+			}
+		},
+		"update": func(shard *testShard, deletion *shardpb.Mutation) {
+			for _, target := range deletion.GetDeleteObjects().GetTargets() {
+				shard.expectMutation(shard.newUpdate(target.GetKey(), &shardpb.UpdateObject{ReplaceTags: true}), nil)
+			}
+		},
+		"part": func(shard *testShard, _ *shardpb.Mutation) {
+			for number := range uint32(rowCount) {
+				shard.expectMutation(shard.newPart("key", uploadID, number+1, nil), nil)
+			}
+		},
 		"purge": func(shard *testShard, _ *shardpb.Mutation) {
 			shard.removeBucket(time.Hour)
 			shard.sweepAfter(0)
@@ -74,7 +95,9 @@ func TestCommandsOnManyRowsDecodeNoAttributes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			shard := newTestShard(t)
 			deletion := shard.putObjects(rowCount, attributes)
-			createUploads(shard)
+			for range rowCount {
+				uploadID = shard.createUploadWithAttributes("key", attributes)
+			}
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
 			runCommand(shard, deletion)
@@ -107,6 +130,40 @@ func TestOpaqueMapsSurviveRepeatedRewrites(t *testing.T) {
 			if err != nil || !proto.Equal(actual, expected) || !proto.Equal(getLock(opaque), attributes.GetLock()) {
 				t.Fatalf("the row is %v with the lock %v and the error %v, expected %v", actual, getLock(opaque), err, expected)
 			}
+		}
+	}
+}
+
+func TestUpdatesReplaceOnlyTheirOwnMaps(t *testing.T) {
+	newAttributes := func(name string) *metadatapb.Attributes {
+		return &metadatapb.Attributes{
+			ContentHeaders: map[string]string{name: "header"}, UserMetadata: map[string]string{name: "metadata", "shared": name},
+			Tags: map[string]string{name: "tag"},
+		}
+	}
+	shard := newTestShard(t)
+	expected := newAttributes("initial")
+	uploadID := shard.createUploadWithAttributes("key", expected)
+	shard.expectMutation(shard.newPart("key", uploadID, 1, nil), nil)
+	shard.expectMutation(shard.newCompletion("key", uploadID, 1), nil)
+	for index, update := range []*shardpb.UpdateObject{
+		{Checksum: &metadatapb.Checksum{}}, {ReplaceTags: true}, {ReplaceMetadata: true}, {ReplaceTags: true},
+		{ReplaceTags: true, ReplaceMetadata: true}, {ReplaceMetadata: true},
+	} {
+		if index != 3 {
+			update.Attributes = newAttributes(fmt.Sprint(index))
+		}
+		if update.ReplaceTags {
+			expected.Tags = update.GetAttributes().GetTags()
+		}
+		if update.ReplaceMetadata {
+			expected.ContentHeaders = update.GetAttributes().GetContentHeaders()
+			expected.UserMetadata = update.GetAttributes().GetUserMetadata()
+		}
+		shard.expectMutation(shard.newUpdate("key", update), nil)
+		object, err := ReadVersion(shard.CloneStore(), testBucket, "key", "")
+		if actual := object.Info.GetAttributes(); err != nil || !proto.Equal(actual, expected) {
+			t.Fatalf("after update %d the attributes are %v with the error %v, expected %v", index, actual, err, expected)
 		}
 	}
 }

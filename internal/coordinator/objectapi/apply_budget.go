@@ -1,6 +1,7 @@
 package objectapi
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	applyBudgetRows = 1 << 14
 	// rowsPerMutation is the cost of a mutation without those rows.
 	rowsPerMutation = 4
+	// attributesPerRow map entries of a request take as long to decode and to store as one row.
+	attributesPerRow = 8
 	// maxBulkRows bounds the deletions of several keys in all shards that a coordinator leads, while apply keeps up.
 	maxBulkRows = 4 * applyBudgetRows
 	// Each bulkAdjustmentInterval halves that bound, or raises it by a sixteenth and bulkRowIncrement.
@@ -52,6 +55,13 @@ func adjustBulkBudget(ctx context.Context, budget *fairshare.Semaphore, isApplyB
 	})
 }
 
+func countAttributes(mutation *shardpb.Mutation) int {
+	attributes := cmp.Or(
+		mutation.GetCommitObject().GetAttributes(), mutation.GetUpdateObject().GetAttributes(), mutation.GetCreateUpload().GetAttributes(),
+	)
+	return len(attributes.GetContentHeaders()) + len(attributes.GetUserMetadata()) + len(attributes.GetTags())
+}
+
 // proposeWithinBudget is metadata.Propose that holds a part of the budgets of scope, if it has them.
 func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mutation) (*shardpb.Result, error) {
 	command := &shardpb.Command{Command: &shardpb.Command_Mutation{Mutation: mutation}}
@@ -60,7 +70,7 @@ func proposeWithinBudget(ctx context.Context, scope scope, mutation *shardpb.Mut
 	}
 	rowCount := len(mutation.GetDeleteObjects().GetTargets()) + len(mutation.GetCompleteUpload().GetParts())
 	accountContext := fairshare.WithClass(ctx, uint64(scope.account))
-	rows := int64(min(rowsPerMutation+rowCount, applyBudgetRows/4))
+	rows := int64(min(rowsPerMutation+rowCount+countAttributes(mutation)/attributesPerRow, applyBudgetRows/4))
 	grant, err := scope.applyBudget.Acquire(accountContext, rows)
 	if err != nil {
 		return nil, err

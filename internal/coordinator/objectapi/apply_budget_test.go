@@ -2,6 +2,7 @@ package objectapi
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,4 +133,28 @@ func TestShardWithoutAWriteQuorumReturnsTheBulkBudget(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAttributesCountTowardTheApplyBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 4000
+		shard := &blockedShard{resumed: make(chan struct{})}
+		target := scope{group: shard, applyBudget: newApplyBudgets(1)[0]}
+		attributes := &metadatapb.Attributes{ContentHeaders: map[string]string{}}
+		for index := range entryCount {
+			attributes.ContentHeaders[strconv.Itoa(index)] = ""
+		}
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		defer close(shard.resumed)
+		const maxCount = applyBudgetRows * attributesPerRow / entryCount
+		for range 2 * maxCount {
+			commit := &shardpb.Mutation_CommitObject{CommitObject: &shardpb.CommitObject{Attributes: attributes}}
+			requests.Go(func() { _, _ = proposeUntilUnsealed(t.Context(), target, &shardpb.Mutation{Operation: commit}) })
+		}
+		synctest.Wait()
+		if count := shard.proposalCount.Load(); count > maxCount {
+			t.Errorf("the log has %d commits with %d attributes, expected at most %d", count, entryCount, maxCount)
+		}
+	})
 }
