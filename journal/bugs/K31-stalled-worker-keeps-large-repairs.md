@@ -9,4 +9,12 @@ ones, for up to two takeovers. An idle worker starts their repair 15 to 20 s aft
 
 **Test.** `TestIdleWorkerTakesOverLargeRepairsFromOneWithoutTraffic` fails without the fix. It was not run on separate processes.
 
-**What remains.** A worker that is only slow keeps them for 60 s, because a takeover repeats the reads. The cause of that one stall is still unknown.
+**A worker that is only slow** still kept them for 60 s, because a takeover repeats the reads. They now age like urgent ones in the tail too, when half of the workers are idle, for up to two
+takeovers. Such a takeover counts against the holder's fitness only from 30 s. `TestIdleWorkerTakesOverALargeRepairFromASlowOneSoon` was the expected failure.
+
+| `storm --nodes 98 --workers 4 --links slow --size 64MiB`, on a loaded machine | Seconds to safe, before; after | MB moved, before; after |
+|---|---|---|
+| 16 segments | 34.8, 35.0; 33.2, 33.9 | 2,087, 2,087; 2,086, 2,086 |
+| 2 segments, and all workers behind one link of 30 Mbit/s, so that no takeover can succeed | 99; 88 | 319; 343 |
+
+**What remains.** The cause of that one stall is still unknown.

@@ -26,6 +26,7 @@ type coordinatorLink struct {
 	// byteLeaseTimeout, if not 0, is the time after which each LeaseBytes fails.
 	byteLeaseTimeout time.Duration
 	losesLoadReports bool
+	refusesTakeovers bool
 	// getLeaseDuration, if set, is added to the round trip of a request for segments. A response after leaseTimeout is lost.
 	getLeaseDuration func(*repairpb.LeaseSegmentsRequest) time.Duration
 }
@@ -73,6 +74,9 @@ func (distant distantCoordinator) ReportRepairLoad(ctx context.Context, report *
 
 func (distant distantCoordinator) LeaseSegments(ctx context.Context, request *repairpb.LeaseSegmentsRequest,
 ) (*repairpb.LeaseSegmentsResponse, error) {
+	if distant.refusesTakeovers && request.TakeoverAgeMs != 0 {
+		return &repairpb.LeaseSegmentsResponse{}, nil
+	}
 	if distant.losesLease != nil && distant.losesLease(request) {
 		return nil, cmp.Or(poll.SleepFor(ctx, leaseTimeout), context.DeadlineExceeded)
 	}

@@ -1,9 +1,7 @@
 package repair_test
 
 import (
-	"context"
 	"errors"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/nimbara/nimbara/internal/model/bandwidth"
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
-	"github.com/nimbara/nimbara/internal/rpc/piecerpc"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
 )
 
@@ -41,25 +38,6 @@ func TestRebuiltPiecesOutlastARestartOfAWorkerWithAFullDisk(t *testing.T) {
 		cluster.startWorker()
 		time.Sleep(20 * time.Second)
 		cluster.expectLowHealth("K6", ids.RequiredPieces)
-	})
-}
-
-func TestIdleWorkerTakesOverALargeRepairFromASlowOneSoon(t *testing.T) {
-	const health = 45
-	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
-		cluster.addSegments(1, largeSize, health)
-		// A piece takes 35 s.
-		cluster.startWorkerWithPool(piecerpc.PoolConfig{
-			StallTimeout: time.Hour,
-			Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-				connection, err := cluster.listenersByAddress[address].DialContext(ctx)
-				return &slowConnection{Conn: connection, ctx: t.Context(), bytesPerSecond: 4 << 10}, err
-			},
-		})
-		cluster.waitUntil("the slow worker has the lease", func(sum totals) bool { return sum.leased == 1 })
-		cluster.startWorker()
-		time.Sleep(25 * time.Second)
-		cluster.expectLowHealth("K31", health+1)
 	})
 }
 

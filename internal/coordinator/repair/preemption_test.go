@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/lab/links"
@@ -236,4 +237,23 @@ func TestShardThatDoesNotCommitDelaysNoOtherShard(t *testing.T) {
 	cluster.waitUntil("both shards have reported", func(totals) bool { return cluster.haveAllShardsReported() })
 	cluster.startWorker()
 	cluster.waitUntil("the segment of the other shard is repaired", func(sum totals) bool { return sum.repaired == 1 })
+}
+
+func TestIdleWorkerTakesOverALargeRepairFromASlowOneSoon(t *testing.T) {
+	const health = 45
+	runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, largeSize, health)
+		// A piece takes 35 s.
+		cluster.startWorkerWithPool(piecerpc.PoolConfig{
+			StallTimeout: time.Hour,
+			Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+				connection, err := cluster.listenersByAddress[address].DialContext(ctx)
+				return &slowConnection{Conn: connection, ctx: t.Context(), bytesPerSecond: 4 << 10}, err
+			},
+		})
+		cluster.waitUntil("the slow worker has the lease", func(sum totals) bool { return sum.leased == 1 })
+		cluster.startWorker()
+		time.Sleep(25 * time.Second)
+		cluster.checkLowestHealth(health + 1)
+	})
 }

@@ -16,11 +16,12 @@ import (
 
 func TestOnlyASaturatedWorkerReleasesItsBacklog(t *testing.T) {
 	const segmentCount = 24
-	// The slow worker needs over a minute, and duration is below the age for a takeover.
+	// The slow worker needs over a minute.
 	const duration = 15 * time.Second
 	for _, isSaturated := range []bool{true, false} {
 		runInVirtualTime(t, func(t *testing.T, cluster *virtualCluster) {
 			cluster.areWorkersSaturated.Store(isSaturated)
+			cluster.coordinatorLink.refusesTakeovers = true
 			cluster.addSegments(segmentCount, mediumSize, 45)
 			cluster.startWorkerWithPool(piecerpc.PoolConfig{
 				StallTimeout: time.Hour,

@@ -7,14 +7,15 @@ import (
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/model/ranking"
+	"github.com/nimbara/nimbara/internal/model/settings"
 )
 
 const (
 	// A worker takes over a segment only at takeoverSpeedup times the duration of its own jobs. If the nodes'
 	// links or the bandwidth limit make all workers slow, none does.
 	takeoverSpeedup = 4
-	// Idle workers take over the cheap repairs of any worker that finishes last. That counts against its fitness only from
-	// minCheapFailureAge.
+	// Idle workers take over the repairs of any worker that finishes last. Those that are cheap or not urgent count against
+	// its fitness only from minCheapFailureAge.
 	minCheapFailureAge = 30 * time.Second
 	// maxTakeoverBatches of baseBatchBytes exceed what a worker with the default memory budget holds.
 	maxTakeoverBatches = 64
@@ -117,14 +118,21 @@ func waitForBatches(batches []*batch, timeout time.Duration) bool {
 // revokeSegments handles the segments that the shard has taken from lease. revokedIDs has their concatenated IDs.
 func (worker *Worker) revokeSegments(lease *lease, revokedIDs []byte) {
 	lease.markRevoked(revokedIDs)
-	// Only a takeover or a release revokes a repair of that age. Other work is also revoked by a change of health.
-	minAge := 2 * ranking.LeaseDuration
-	if lease.isCheap() {
-		minAge = minCheapFailureAge
-	}
-	if lease.maxRank < ranking.RankRestoringMove && !lease.isReleased.Load() && time.Since(lease.batch.startedAt) >= minAge {
+	if lease.maxRank < ranking.RankRestoringMove && !lease.isReleased.Load() && worker.isLeaseOverdue(lease) {
 		worker.Fitness.RecordJobs(0, len(revokedIDs)/idSize)
 	}
+}
+
+// isLeaseOverdue reports whether a revocation counts against the worker. Only a takeover or a release revokes a repair of
+// that age. Other work is also revoked by a change of health.
+func (worker *Worker) isLeaseOverdue(lease *lease) bool {
+	age := time.Since(lease.batch.startedAt)
+	if age >= minCheapFailureAge {
+		return true
+	}
+	view, _ := worker.Fleet.GetView()
+	isUrgent := int(lease.maxRank) < settings.RepairUrgentThreshold.Get(view.Settings)
+	return isUrgent && !lease.isCheap() && age >= 2*ranking.LeaseDuration
 }
 
 // isCheap reports whether the segments of lease are injured, and on average within ranking.MaxCheapRepairBytes.

@@ -18,9 +18,9 @@ const (
 	// A segment's next trial starts after trialPeriodFactor times the duration of the last. That bounds what
 	// trials take from the holder of the lease if both use the same slow link.
 	trialPeriodFactor = 4
-	// A cheap repair of an injured segment ages tailAgeFactor times as fast as time passes in the tail. An urgent one
-	// ages urgentAgeFactor times as fast while its shard has at most maxCheapUrgentCount urgent segments. After
-	// maxEarlyTakeovers, the cause is not the worker.
+	// A cheap repair of an injured segment ages tailAgeFactor times as fast as time passes in the tail, and any other like an urgent
+	// one. A cheap urgent one ages urgentAgeFactor times as fast while its shard has at most maxCheapUrgentCount urgent
+	// segments. After maxEarlyTakeovers, the cause is not the worker.
 	maxEarlyTakeovers   = 2
 	tailAgeFactor       = 10
 	urgentAgeFactor     = 4
@@ -48,7 +48,7 @@ func (rules AgingRules) scaleElapsed(leased *entry, elapsed time.Duration, urgen
 		return tailAgeFactor * elapsed
 	case isCheap && priority == ranking.PriorityUrgent && urgentCount <= maxCheapUrgentCount:
 		return urgentAgeFactor * elapsed
-	case isStalled && priority == ranking.PriorityNormal && !leased.hasRecovered && leased.takeoverCount < maxEarlyTakeovers:
+	case (isStalled || rules.IsInTail) && priority == ranking.PriorityNormal && !leased.hasRecovered && leased.takeoverCount < maxEarlyTakeovers:
 		return elapsed
 	default:
 		return priority.ScaleLeaseAge(elapsed)

@@ -39,19 +39,20 @@ func newLargeItem(rank ranking.Rank) Item {
 	return item
 }
 
-func TestOnlyCheapRepairsAreTakenOverEarlyAndOnlyTwice(t *testing.T) {
+func TestRepairsAreTakenOverEarlyOnlyTwice(t *testing.T) {
 	for name, test := range map[string]struct {
 		item            Item
 		otherCount      int
 		isInTail        bool
 		expectedSeconds []int
 	}{
-		"in the tail":     {newItem(0, 45), 0, true, []int{1, 2, 241}},
-		"before the tail": {newItem(0, 45), 0, false, []int{61}},
-		"large":           {newLargeItem(45), 0, true, []int{61}},
-		"not injured":     {newItem(0, 55), 0, true, []int{0}},
-		"few urgent":      {newItem(0, 35), 0, false, []int{3, 5, 40}},
-		"many urgent":     {newItem(0, 35), maxCheapUrgentCount, false, []int{10}},
+		"in the tail":       {newItem(0, 45), 0, true, []int{1, 2, 241}},
+		"before the tail":   {newItem(0, 45), 0, false, []int{61}},
+		"large":             {newLargeItem(45), 0, false, []int{61}},
+		"large in the tail": {newLargeItem(45), 0, true, []int{10, 20, 241}},
+		"not injured":       {newItem(0, 55), 0, true, []int{0}},
+		"few urgent":        {newItem(0, 35), 0, false, []int{3, 5, 40}},
+		"many urgent":       {newItem(0, 35), maxCheapUrgentCount, false, []int{10}},
 	} {
 		queue := New(100, origin)
 		queue.Offer(test.item)
