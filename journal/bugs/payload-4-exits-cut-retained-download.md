@@ -10,5 +10,4 @@ without any download. It needs feature version 5, and a gateway that renews.
 
 **Test.** `TestExitsLeaveADownloadedRetainedSegmentReadable` and `TestNodeExitsOnlyWhenNothingBlocksIt`. The first replaces an expected failure that required the wait in the list of vacated nodes.
 
-**Cost.** One scan of the retained rows for each exit, and one every 10 s while it waits; neither was measured. A download can delay such an exit until the pieces are purged. The
-exit's progress does not name that reason.
+**Cost.** One scan of the retained rows for each exit, and one every 10 s while it waits; neither was measured. A download can delay such an exit until the pieces are purged.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"time"
 
@@ -31,8 +30,6 @@ const (
 	checkInterval = time.Second
 	// checkTimeout bounds one check.
 	checkTimeout = 10 * time.Second
-	// downloadCheckInterval spaces the scans of the retained segments while an exit waits for a download.
-	downloadCheckInterval = 10 * time.Second
 )
 
 // Config holds the dependencies of a Monitor.
@@ -62,9 +59,8 @@ type Monitor struct {
 	progressLock      chan struct{}
 	progressReports   []*repairpb.ShardReport
 	progressFetchedAt time.Time
-	// retainedHolders has the ShardReport.RetainedHolderAliases that were requested at retainedFetchedAt. Only Run uses them.
-	retainedHolders   map[ids.NodeAlias]bool
-	retainedFetchedAt time.Time
+	// Run and GetProgress have their own caches, so that no caller of the latter delays an exit.
+	completionHolders, progressHolders retainedHolderCache
 }
 
 // NewMonitor returns a Monitor that completes exits while Run is active.
@@ -161,7 +157,8 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 		if !node.mayHaveExited && (monitor.describeNodeBlocker(node.Alias, node.Facts) != "" || !monitor.config.AllowsExit(node.Alias)) {
 			continue
 		}
-		isAwaited, err := monitor.isAwaitedByDownload(ctx, node.Alias, fetchedAt)
+		// Reports from after fetchedAt miss no segment that has been retained since the scans above.
+		isAwaited, err := monitor.isAwaitedByDownload(ctx, &monitor.completionHolders, node.Alias, fetchedAt)
 		if err != nil {
 			return err
 		}
@@ -184,33 +181,6 @@ func (monitor *Monitor) completeExits(ctx context.Context, group replication.Gro
 		}
 	}
 	return nil
-}
-
-// isAwaitedByDownload reports whether a download of a destroyed version may need alias, which no slot named in the reports
-// requested at vacatedAt. It returns false only by later reports, so it misses no segment that was retained meanwhile.
-func (monitor *Monitor) isAwaitedByDownload(ctx context.Context, alias ids.NodeAlias, vacatedAt time.Time) (bool, error) {
-	if monitor.retainedHolders[alias] && time.Since(monitor.retainedFetchedAt) < downloadCheckInterval {
-		return true, nil
-	}
-	if monitor.retainedFetchedAt.Before(vacatedAt) {
-		requestedAt := time.Now()
-		reports, err := monitor.config.FetchReports(ctx, &repairpb.GetShardReportRequest{IncludeRetainedHolders: true})
-		if err != nil {
-			return false, fmt.Errorf("list the holders of retained segments: %w", err)
-		}
-		holders := map[ids.NodeAlias]bool{}
-		for _, report := range reports {
-			for _, alias := range report.RetainedHolderAliases {
-				holders[ids.NodeAlias(alias)] = true
-			}
-		}
-		if len(holders) > 0 && !maps.Equal(holders, monitor.retainedHolders) {
-			monitor.config.Logger.Info("exits wait for downloads of deleted objects", "node_count", len(holders))
-		}
-		monitor.retainedHolders = holders
-		monitor.retainedFetchedAt = requestedAt
-	}
-	return monitor.retainedHolders[alias], nil
 }
 
 func (monitor *Monitor) getRemainingDelay(alias ids.NodeAlias) time.Duration {

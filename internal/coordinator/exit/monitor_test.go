@@ -109,6 +109,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			isExited          bool
 			expectedRemaining uint64
 			expectedReason    string
+			minDuration       time.Duration
 		}{
 			{name: "a shard does not answer"},
 			{name: "a scan precedes the fence", expectedRemaining: 9, report: &repairpb.ShardReport{
@@ -120,10 +121,10 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			{name: "a challenge is pending", report: clean, facts: fleet.Contained, expectedReason: "has a pending challenge"},
 			{name: "the node is suspended", report: clean, facts: fleet.Suspended, expectedReason: "suspended"},
 			{name: "a challenge is open without containment", report: clean, hasOpenChallenge: true, expectedReason: "audit of the node is not finished"},
-			{name: "a download needs the node", report: &repairpb.ShardReport{
+			{name: "a download needs the node", expectedReason: "download", minDuration: downloadCheckInterval, report: &repairpb.ShardReport{
 				FleetEpoch: fenceEpoch, VacatedAliases: clean.VacatedAliases, RetainedHolderAliases: clean.VacatedAliases,
 			}},
-			{name: "a scan says nothing of the node", report: &repairpb.ShardReport{FleetEpoch: fenceEpoch}},
+			{name: "a scan says nothing of the node", minDuration: downloadCheckInterval, report: &repairpb.ShardReport{FleetEpoch: fenceEpoch}},
 			{name: "the node is unlisted", report: clean, isUnlisted: true, expectedReason: "not reconciled"},
 			{name: "a scan precedes the listing", report: old},
 			{name: "the node is briefly contained", report: old, facts: fleet.Contained, expectedReason: "pending"},
@@ -138,7 +139,7 @@ func TestNodeExitsOnlyWhenNothingBlocksIt(t *testing.T) {
 			mutex.Lock()
 			secondReport = step.report
 			mutex.Unlock()
-			time.Sleep(3 * checkInterval)
+			time.Sleep(step.minDuration + 3*checkInterval)
 			synctest.Wait()
 			if view, _ := state.GetView(); view.Nodes.GetFacts(exitingAlias).HasAny(fleet.Exited) != step.isExited {
 				t.Fatalf("%s: exited is %t, expected %t", step.name, !step.isExited, step.isExited)

@@ -61,6 +61,14 @@ func (monitor *Monitor) GetProgress(ctx context.Context, alias ids.NodeAlias) (P
 	case delay > 0:
 		progress.BlockingReason = fmt.Sprintf("a restore of the cluster's backup can need the node's pieces for another %s (%s)",
 			delay.Round(time.Second), settings.GCTrashRetention.GetName())
+	case progress.RemainingPieces == 0:
+		isAwaited, err := monitor.isAwaitedByDownload(ctx, &monitor.progressHolders, alias, time.Now().Add(-downloadCheckInterval))
+		if err != nil {
+			return Progress{}, fmt.Errorf("get exit progress of node %d: %w", alias, err)
+		}
+		if isAwaited {
+			progress.BlockingReason = "a download of a deleted or overwritten object may need the node's pieces"
+		}
 	}
 	return progress, nil
 }
