@@ -13,7 +13,8 @@ func TestOnlyTheSecondTimeoutContainsANodeThatSendsToRepair(t *testing.T) {
 	for name, backgroundBytes := range map[string]uint64{"idle": 0, "sending": 100_000} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 50)
-			reads := &auditpb.NodeReads{Alias: uint32(subject), BackgroundBytes: backgroundBytes}
+			// The served read is no load, and replaces the piece challenges, during which the node would be sending too.
+			reads := &auditpb.NodeReads{Alias: uint32(subject), ServedCount: 1, ServedBytes: 128 << 10, BackgroundBytes: backgroundBytes}
 			worker := &testWorker{name: "worker", reads: []*auditpb.NodeReads{reads}}
 			h.runWorkers(time.Minute, h.requireEveryNodeEligible, worker)
 			h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
