@@ -13,6 +13,7 @@ asks the shards for the current records of those segments, which may be unrecove
 A file is removed after the final commit of its task. No replicated command changes. A shard leader of v0.4.0 returns no record, and the worker then discards the pieces as before.
 
 **Test.** `TestRebuiltPiecesOutlastRestartsOfTheirWorker` was the expected failure. Two more cover spooled pieces, and damaged or obsolete files. The scenario above ends at a health of 52.
+In a first version, five restarts grew 301 files to 1,831, because each process also rebuilt the pieces. A recovery now removes the duplicates (`TestRestartsAccumulateNoCheckpoints`).
 
 **Cost.** Up to 80 MiB or 5,000 files a second of unsynced writes while urgent pieces wait, and about 30 MB outside the memory budget during a recovery.
 A recovered piece can duplicate one that another repair rebuilds meanwhile.

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -122,6 +123,24 @@ func TestDamagedAndObsoleteCheckpointsAreRemovedAndStoreNoWrongPiece(t *testing.
 		cluster.waitUntilCheckpointsAreRemoved()
 		if actual, expected := cluster.listHealths()[0], checkpointedHealth-lostHolderCount; actual != expected {
 			t.Errorf("the health is %d, expected %d with the intact piece", actual, expected)
+		}
+	})
+}
+
+func TestRestartsAccumulateNoCheckpoints(t *testing.T) {
+	const copyCount = 10
+	runWithCheckpoints(t, func(t *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, smallSize, checkpointedHealth)
+		cluster.startWorkerWithFrozenTargets()()
+		// Each process can rebuild the pieces that it has also recovered.
+		path := cluster.listCheckpointPaths()[0]
+		for index := range copyCount {
+			testcheck.RequireNoError(t, os.Link(path, fmt.Sprint(path, index)))
+		}
+		cluster.setFacts(lostHolderCount, fleet.Offline)
+		cluster.startWorkerWithFrozenTargets()
+		if paths := cluster.listCheckpointPaths(); len(paths) != 1 {
+			t.Errorf("the checkpoints are %v, expected one", paths)
 		}
 	})
 }

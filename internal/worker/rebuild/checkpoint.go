@@ -179,7 +179,7 @@ func (delivery *delivery) handleCheckpointBatch(writes []checkpointWrite, err er
 		case write.task.hasFinalCommit():
 			state.obsoleteFiles = append(state.obsoleteFiles, write.file)
 		default:
-			write.task.lease.addCheckpoints(write.file.Segment, write.file)
+			write.task.lease.addCheckpoint(write.file)
 		}
 	}
 	if err == nil {
@@ -192,11 +192,11 @@ func (delivery *delivery) handleCheckpointBatch(writes []checkpointWrite, err er
 	}
 }
 
-func (lease *lease) addCheckpoints(id ids.SegmentID, files ...checkpoint.File) {
+func (lease *lease) addCheckpoint(file checkpoint.File) {
 	if lease.checkpointFiles == nil {
 		lease.checkpointFiles = map[ids.SegmentID][]checkpoint.File{}
 	}
-	lease.checkpointFiles[id] = append(lease.checkpointFiles[id], files...)
+	lease.checkpointFiles[file.Segment] = append(lease.checkpointFiles[file.Segment], file)
 }
 
 // takeObsoleteCheckpoints returns the files that a successful commit of tasks makes obsolete.

@@ -75,30 +75,46 @@ func partitionCheckpoints(files []checkpoint.File) (batches [][]checkpoint.File)
 	return batches
 }
 
-// loadedCheckpoints has the readable files of one segment, and the content of each.
-type loadedCheckpoints struct {
-	files    []checkpoint.File
-	contents [][]byte
+// loadedCheckpoint is a readable file.
+type loadedCheckpoint struct {
+	file    checkpoint.File
+	content []byte
+	// isNeeded is set once a task has taken a piece from it.
+	isNeeded bool
 }
 
+// loadedCheckpoints has the files of each segment.
+type loadedCheckpoints map[ids.SegmentID][]*loadedCheckpoint
+
 // loadCheckpoints leaves an unreadable file for the next start.
-func (worker *Worker) loadCheckpoints(files []checkpoint.File) map[ids.SegmentID]loadedCheckpoints {
-	loaded := map[ids.SegmentID]loadedCheckpoints{}
+func (worker *Worker) loadCheckpoints(files []checkpoint.File) loadedCheckpoints {
+	loaded := loadedCheckpoints{}
 	for _, file := range files {
 		content, err := worker.Checkpoints.ReadFile(file)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			worker.Logger.Error("cannot read a checkpoint of rebuilt pieces", "error", err)
 			continue
 		}
-		previous := loaded[file.Segment]
-		loaded[file.Segment] = loadedCheckpoints{files: append(previous.files, file), contents: append(previous.contents, content)}
+		loaded[file.Segment] = append(loaded[file.Segment], &loadedCheckpoint{file: file, content: content})
 	}
 	return loaded
 }
 
+// listUnneededFiles returns those of deleted or repaired segments, and the duplicates that each restart can add.
+func (loaded loadedCheckpoints) listUnneededFiles() (files []checkpoint.File) {
+	for _, checkpoints := range loaded {
+		for _, candidate := range checkpoints {
+			if !candidate.isNeeded {
+				files = append(files, candidate.file)
+			}
+		}
+	}
+	return files
+}
+
 // recoverBatch starts a task for each segment of files that still exists. After an error, it must be called again.
 func (worker *Worker) recoverBatch(ctx context.Context, files []checkpoint.File) error {
-	loaded, err := waitForDisk(ctx, func() (map[ids.SegmentID]loadedCheckpoints, error) { return worker.loadCheckpoints(files), nil })
+	loaded, err := waitForDisk(ctx, func() (loadedCheckpoints, error) { return worker.loadCheckpoints(files), nil })
 	if err != nil {
 		return err
 	}
@@ -124,18 +140,16 @@ func (worker *Worker) recoverBatch(ctx context.Context, files []checkpoint.File)
 	if err := worker.deliverRecoveredJobs(ctx, jobs, loaded); err != nil {
 		return err
 	}
-	// The remaining segments have been deleted.
+	unneededFiles := loaded.listUnneededFiles()
 	worker.delivery.postEvent(func() {
 		state := &worker.delivery.checkpoints
-		for _, deleted := range loaded {
-			state.obsoleteFiles = append(state.obsoleteFiles, deleted.files...)
-		}
+		state.obsoleteFiles = append(state.obsoleteFiles, unneededFiles...)
 	})
 	return nil
 }
 
-// deliverRecoveredJobs moves the entries of jobs from loaded to their tasks. It fails only if ctx ends.
-func (worker *Worker) deliverRecoveredJobs(ctx context.Context, jobs []*job, loaded map[ids.SegmentID]loadedCheckpoints) error {
+// deliverRecoveredJobs passes the pieces in loaded to the tasks of jobs. It fails only if ctx ends.
+func (worker *Worker) deliverRecoveredJobs(ctx context.Context, jobs []*job, loaded loadedCheckpoints) error {
 	if len(jobs) == 0 {
 		return nil
 	}
@@ -143,12 +157,10 @@ func (worker *Worker) deliverRecoveredJobs(ctx context.Context, jobs []*job, loa
 	var memorySize int64
 	lowestHealth := ids.TotalPieces
 	for _, job := range jobs {
-		job.recoverOutputs(loaded[job.segment.ID].contents, view.Nodes)
+		job.recoverOutputs(loaded[job.segment.ID], view.Nodes)
 		if len(job.outputs) == 0 {
 			job.failure = resultAbandoned
 		}
-		job.lease.addCheckpoints(job.segment.ID, loaded[job.segment.ID].files...)
-		delete(loaded, job.segment.ID)
 		memorySize += job.getMemoryOfPieces(len(job.outputs))
 		lowestHealth = min(lowestHealth, job.plan.Counts.Health)
 	}
@@ -163,8 +175,8 @@ func (worker *Worker) deliverRecoveredJobs(ctx context.Context, jobs []*job, loa
 	}
 }
 
-// recoverOutputs ends a first job as an urgent repair, with the pieces in contents that the segment still needs.
-func (job *job) recoverOutputs(contents [][]byte, nodes *fleet.Table) {
+// recoverOutputs ends a first job as an urgent repair, with the pieces in checkpoints that the segment still needs.
+func (job *job) recoverOutputs(checkpoints []*loadedCheckpoint, nodes *fleet.Table) {
 	plan := ranking.Plan{Assessment: job.plan.Assessment, Purpose: ranking.GetRepairPurpose(ranking.PriorityUrgent)}
 	plan.Action = ranking.ActionRepair
 	job.setPlan(plan, nil)
@@ -176,8 +188,8 @@ func (job *job) recoverOutputs(contents [][]byte, nodes *fleet.Table) {
 		return
 	}
 	var isRecovered [ids.TotalPieces]bool
-	for _, content := range contents {
-		for _, record := range checkpoint.ParseRecords(content, job.segment.Root, job.segment.Geometry) {
+	for _, loaded := range checkpoints {
+		for _, record := range checkpoint.ParseRecords(loaded.content, job.segment.Root, job.segment.Geometry) {
 			if isRecovered[record.Number] || job.slots[record.Number].IsOnHealthyNode(nodes) {
 				continue
 			}
@@ -189,6 +201,10 @@ func (job *job) recoverOutputs(contents [][]byte, nodes *fleet.Table) {
 				copy(output.allocateBlock(stripes), record.Data[offset:])
 			}
 			job.outputs = append(job.outputs, output)
+			loaded.isNeeded = true
+		}
+		if loaded.isNeeded {
+			job.lease.addCheckpoint(loaded.file)
 		}
 	}
 }
