@@ -74,6 +74,11 @@ func checkLostFleets(list *adminpb.ListNodesResponse, startedAt int64) error {
 			return nil
 		}
 	}
+	if lease := baseline.lease; lease != baseline.nodes && hasQuorumAmongFirstNodes(list, baseline, isReporter) &&
+		!hasQuorumAfterChanges(nodeCount, followerCount, 0) {
+		return fmt.Errorf("the last joins and retirements in this cluster's metadata did not count yet, so old coordinators could accept writes "+
+			"with those of the earlier %d nodes that do not follow, and those writes would be lost. %s", lease.NodeCount, stopOldCoordinatorsRemedy)
+	}
 	return fmt.Errorf("%d of %d nodes follow this cluster and report the changes of the fleet, which needs nodes and old coordinators "+
 		"later than v0.4.0. They report up to %d joins and departures that this cluster lacks: old "+
 		"coordinators could accept writes with the other nodes, and those writes would be lost. %s",

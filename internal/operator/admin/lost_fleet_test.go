@@ -2,6 +2,7 @@ package admin
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,6 +130,17 @@ func TestUnlockCoversEveryFleetOfTheLostHistory(t *testing.T) {
 		if err := checkFollowersForUnlock(list, 0); (err == nil) != test.isAccepted {
 			t.Errorf("%s: the check returned %v, expected acceptance to be %t", name, err, test.isAccepted)
 		}
+	}
+}
+
+func TestRefusalNamesTheRetirementsThatTheLeaseLacks(t *testing.T) {
+	list := newFollowerList(128)
+	lease := list.FleetBaseline.Lease
+	setNodeStates(list.Nodes[:44], fleet.Disqualified, false)
+	recordBaseline(list)
+	list.FleetBaseline.Lease = lease
+	if err, expected := checkLostFleets(list, 0), "did not count yet"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the check returned %v, expected %q in an error", err, expected)
 	}
 }
 
