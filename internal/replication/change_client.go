@@ -32,8 +32,11 @@ type ChangeRange struct {
 type ChangeFetcher struct {
 	// Coordinators is keyed by name, and has connections with the admin role.
 	Coordinators map[string]grpc.ClientConnInterface
-	// Timeout bounds each call, which transfers about changePageBytes.
+	// Timeout bounds each call, which transfers about changePageBytes. A call continues for up to cutTimeoutFactor times
+	// that while LeadsAnyGroup holds, because the slow start of a new connection takes several round trips.
 	Timeout time.Duration
+	// LeadsAnyGroup may be nil.
+	LeadsAnyGroup func(name string) bool
 	// Store receives the rows of a group in order, as kv.AppendChange encodes them. Its calls do not overlap.
 	Store func(group ids.GroupID, rows []byte) error
 
@@ -104,9 +107,7 @@ func (fetcher *ChangeFetcher) fetchFrom(ctx context.Context, name string, ranges
 		if len(incompleteGroups) == 0 {
 			return nil, nil
 		}
-		callContext, cancel := context.WithTimeout(ctx, fetcher.Timeout)
-		response, err := pb.NewCoordinatorAdminClient(fetcher.Coordinators[name]).ReadChanges(callContext, request)
-		cancel()
+		response, err := fetcher.readPage(ctx, name, request)
 		if err == nil {
 			err = fetcher.storeChanges(request.Ranges, joinFragments(fragments, response.Changes))
 		}
@@ -117,6 +118,17 @@ func (fetcher *ChangeFetcher) fetchFrom(ctx context.Context, name string, ranges
 			return incompleteGroups, nil
 		}
 	}
+}
+
+func (fetcher *ChangeFetcher) readPage(ctx context.Context, name string, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, cutTimeoutFactor*fetcher.Timeout)
+	defer cancel()
+	var response *pb.ReadChangesResponse
+	err := runUntilDeadline(ctx, fetcher.LeadsAnyGroup, name, time.Now().Add(fetcher.Timeout), func(ctx context.Context) (err error) {
+		response, err = pb.NewCoordinatorAdminClient(fetcher.Coordinators[name]).ReadChanges(ctx, request)
+		return err
+	})
+	return response, err
 }
 
 // joinFragments adds the fragments in received to fragments, and returns the complete entries.

@@ -71,15 +71,17 @@ func NewCutter(groupCount int) *Cutter {
 func (cutter *Cutter) isOnCoordinator() bool { return cutter.leadsAnyGroup != nil }
 
 // runUntilDeadline cancels step at deadline, or once the coordinator name leads no group after that. A frozen one loses
-// its groups within an election, whereas no cut is complete without a slow one that keeps them.
-func (cutter *Cutter) runUntilDeadline(ctx context.Context, name string, deadline time.Time, step func(context.Context) error) error {
+// its groups within an election, whereas no cut is complete without a slow one that keeps them. leadsAnyGroup may be nil.
+func runUntilDeadline(
+	ctx context.Context, leadsAnyGroup func(name string) bool, name string, deadline time.Time, step func(context.Context) error,
+) error {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watcher.Go(func() {
 		for delay := time.Until(deadline); poll.SleepFor(ctx, delay) == nil; delay = leadershipCheckInterval {
-			if !cutter.isOnCoordinator() || !cutter.leadsAnyGroup(name) {
+			if leadsAnyGroup == nil || !leadsAnyGroup(name) {
 				cancel(context.DeadlineExceeded)
 			}
 		}
@@ -326,7 +328,7 @@ func (cutter *Cutter) collectMarks(
 		calls[name] = &cutCall{client: client}
 	}
 	runCalls(calls, func(name string, call *cutCall) error {
-		return cutter.runUntilDeadline(ctx, name, time.Now().Add(timeout), call.prepare)
+		return runUntilDeadline(ctx, cutter.leadsAnyGroup, name, time.Now().Add(timeout), call.prepare)
 	})
 	if cutter.isOnCoordinator() && slices.ContainsFunc(slices.Collect(maps.Values(calls)), (*cutCall).isSlow) {
 		return cutter.markGroups(ctx, calls, true, timeout, getWallTime)
@@ -360,7 +362,7 @@ func (cutter *Cutter) markGroups(
 	response := &pb.TakeCutResponse{WallTime: getWallTime(instant).UnixNano(), Marks: map[string]*pb.MarkCutResponse{}}
 	runCalls(calls, func(name string, call *cutCall) error {
 		// The coordinator has just answered, so it is more likely slow than frozen. It needs a call and a round of each group.
-		return cutter.runUntilDeadline(ctx, name, instant.Add(confirmationTimeout+timeout), func(ctx context.Context) error {
+		return runUntilDeadline(ctx, cutter.leadsAnyGroup, name, instant.Add(confirmationTimeout+timeout), func(ctx context.Context) error {
 			return call.mark(ctx, instant, cutter.getDelayFraction(name), delaysUntilConfirmed, confirmationTimeout)
 		})
 	})

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/base/testcheck"
 	"github.com/nimbara/nimbara/internal/model/feature"
 	"github.com/nimbara/nimbara/internal/model/ids"
@@ -161,6 +162,56 @@ func TestFrozenZoneDelaysACutByOneTimeout(t *testing.T) {
 		if duration := time.Since(startedAt); duration != cutTimeout {
 			t.Errorf("the cut took %s, expected %s", duration, cutTimeout)
 		}
+	})
+}
+
+// slowChangeSource answers ReadChanges with all requested entries after delay.
+type slowChangeSource struct {
+	grpc.ClientConnInterface
+	delay time.Duration
+}
+
+func (source slowChangeSource) Invoke(ctx context.Context, _ string, request, reply any, _ ...grpc.CallOption) error {
+	requested := request.(*pb.ReadChangesRequest).Ranges[0]
+	reply.(*pb.ReadChangesResponse).Changes = []*pb.GroupChanges{{Group: requested.After.Group, ThroughIndex: requested.ThroughIndex}}
+	return poll.SleepFor(ctx, source.delay)
+}
+
+func TestChangesOfASlowCoordinatorAreAwaitedOnlyWhileItLeads(t *testing.T) {
+	for _, test := range []struct {
+		delay, expectedDuration time.Duration
+		isLeader                bool
+	}{{3 * cutTimeout, 3 * cutTimeout, true}, {3 * cutTimeout, cutTimeout, false}, {time.Hour, 8 * cutTimeout, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			fetcher := &replication.ChangeFetcher{
+				Coordinators: map[string]grpc.ClientConnInterface{"a": slowChangeSource{delay: test.delay}},
+				Timeout:      cutTimeout, LeadsAnyGroup: func(string) bool { return test.isLeader },
+			}
+			startedAt := time.Now()
+			_, err := fetcher.FetchChanges(t.Context(), []replication.ChangeRange{{After: &pb.ViewPosition{}, ThroughIndex: 1, Source: "a"}})
+			if duration := time.Since(startedAt); duration != test.expectedDuration || (err == nil) != (duration == test.delay) {
+				t.Errorf("the fetch returned %v after %s, expected %+v", err, duration, test)
+			}
+		})
+	}
+}
+
+// At a round trip of 1 s, the slow start of a restarted leader's connection takes that long for a few pages.
+func TestChangesComeFromAnotherReplicaWhileTheLeadersConnectionIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fetcher := &replication.ChangeFetcher{
+			Coordinators: map[string]grpc.ClientConnInterface{"a": slowChangeSource{delay: 11 * time.Second}, "b": slowChangeSource{delay: time.Second}},
+			Timeout:      cutTimeout, LeadsAnyGroup: func(string) bool { return true },
+		}
+		bug := testcheck.KnownBug{Name: "record-1", ExpectedError: errors.New("the changes took over 10 s")}
+		testcheck.ExpectFailure(t, bug, func() error {
+			startedAt := time.Now()
+			_, err := fetcher.FetchChanges(t.Context(), []replication.ChangeRange{{After: &pb.ViewPosition{}, ThroughIndex: 1, Source: "a"}})
+			if time.Since(startedAt) > 10*time.Second {
+				return bug.ExpectedError
+			}
+			return err
+		})
 	})
 }
 

@@ -88,9 +88,9 @@ type continuousBackup struct {
 // clusterView is the result of one poll of the coordinators. Its maps are keyed by coordinator name.
 type clusterView struct {
 	groupCount int
-	// controlLeader may be empty.
-	controlLeader string
-	addresses     map[string]string
+	// leaders is indexed by group, and has "" for one without a leader.
+	leaders   []string
+	addresses map[string]string
 	// connections omits the coordinators that do not answer.
 	connections map[string]grpc.ClientConnInterface
 }
@@ -102,8 +102,14 @@ func (view *clusterView) listCutters(failedRoundCount int) []string {
 	if len(names) == 0 {
 		return nil
 	}
-	firstIndex := (max(slices.Index(names, view.controlLeader), 0) + failedRoundCount) % len(names)
+	firstIndex := (max(slices.Index(names, view.leaders[ids.ControlGroup]), 0) + failedRoundCount) % len(names)
 	return slices.Concat(names[firstIndex:], names[:firstIndex])
+}
+
+// leadsAnyGroup reports whether the last poll has found the coordinator name reachable and leading.
+func (backup *continuousBackup) leadsAnyGroup(name string) bool {
+	view := backup.cluster.Load()
+	return view.connections[name] != nil && slices.Contains(view.leaders, name)
 }
 
 // RunContinuous adds a restore point to the archive in options.Directory every few seconds, until ctx ends, which
@@ -205,7 +211,7 @@ func (backup *continuousBackup) pollCoordinators(ctx context.Context) {
 		return
 	}
 	view := &clusterView{
-		groupCount: len(topology.Leaders), controlLeader: topology.Leaders[ids.ControlGroup],
+		groupCount: len(topology.Leaders), leaders: topology.Leaders,
 		addresses: map[string]string{}, connections: map[string]grpc.ClientConnInterface{},
 	}
 	for _, coordinator := range topology.Coordinators {

@@ -300,7 +300,7 @@ func (current *session) appendChanges(ctx context.Context, cluster *clusterView,
 			group.endChain()
 		}
 	}
-	fetcher := replication.ChangeFetcher{Coordinators: cluster.connections, Timeout: current.callTimeout}
+	fetcher := replication.ChangeFetcher{Coordinators: cluster.connections, Timeout: current.callTimeout, LeadsAnyGroup: current.leadsAnyGroup}
 	remainingBytes := current.getBacklogLimit()
 	fetcher.Store = func(group ids.GroupID, rows []byte) error {
 		remainingBytes -= int64(len(rows))
