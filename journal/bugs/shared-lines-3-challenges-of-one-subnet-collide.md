@@ -32,7 +32,7 @@ after a collision, because the spare challenges of its neighbours could keep a s
 |---|---|---|---|
 | Mean minutes to the last verdict on 12 nodes of a subnet that refuse (40 trials) | 2.1 | 29.2 | 2.2 |
 | That stall | 2.2 | 31.9 | 2.3 |
-| That are intermittent (longest) | 7.3 (8.3) | 18.7 (42.1) | 8.2 (11.3) |
+| That are intermittent (longest) | 7.3 (8.3) | 18.7 (42.1) | 7.5 (10.6) |
 | That trickle (longest) | 22.0 (26.9) | 70.2 (80.6) | 19.7 (32.3) |
 | That trickle and are not read (10 trials) | 461 | 62 | 33 |
 | Minutes until 750 nodes in subnets of 16 have recovered (4 trials) | 3.7 | 7.0 to 7.7 | 4.2 to 4.5 |
@@ -48,7 +48,11 @@ Two differences that smaller samples had shown were noise: 42 against 36 verdict
 others waiting for up to 49 minutes. Rounds of all failing nodes on a slow line gave those 8 honest nodes a verdict in 51 trials, and taking small pieces as the sign of such a line cost 7 minutes
 for 12 that trickle. Rounds after a served piece were rejected by reasoning: they would repeat on a line that carries a few challenges, but not all.
 
-**Tests.** `TestNodesOfOneSubnetDoNotDelayTheirVerdicts`, `TestLargeSubnetsRecoverFromAnOutageInMinutes`, `TestConcurrentRoundsEndWithTheOutageOfASlowLine`,
+On separate processes with the default intervals and a challenge of each node every 30 s, 7 of a subnet's 16 nodes refused pieces of 414 kB. All were unserving after 181 s with v0.4.0, and none after
+270 s with one challenge at a time. A first version of the fix found one, because it took the rate from the time of the report, and so every line seemed slow. Reporters now send the duration of a challenge, and all
+were unserving after 226 s (one run each, polled every 15 s).
+
+**Tests.** `TestFastNeighboursDoNotDelayTheVerdictsOfTheirSubnet`, `TestNodesOfOneSubnetDoNotDelayTheirVerdicts`, `TestLargeSubnetsRecoverFromAnOutageInMinutes`, `TestConcurrentRoundsEndWithTheOutageOfASlowLine`,
 `TestStallingNodesDoNotMakeTheirNeighboursOnASlowLineUnserving` and
 `TestSpareChallengesOfASubnetDoNotMakeItsOnlyFailedNodeUnserving`. None of it was run on real slow links.
 

@@ -532,7 +532,9 @@ type PieceChallengeResult struct {
 	// Set if the node answered with an error or with wrong bytes.
 	IsRefused bool `protobuf:"varint,5,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	// PieceChallenge.is_extended.
-	IsExtended    bool `protobuf:"varint,6,opt,name=is_extended,json=isExtended,proto3" json:"is_extended,omitempty"`
+	IsExtended bool `protobuf:"varint,6,opt,name=is_extended,json=isExtended,proto3" json:"is_extended,omitempty"`
+	// The time that the node took for verified_bytes. It is 0 from v0.4.0 and earlier.
+	DurationNanos int64 `protobuf:"varint,7,opt,name=duration_nanos,json=durationNanos,proto3" json:"duration_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *PieceChallengeResult) GetIsExtended() bool {
 	return false
 }
 
+func (x *PieceChallengeResult) GetDurationNanos() int64 {
+	if x != nil {
+		return x.DurationNanos
+	}
+	return 0
+}
+
 var File_auditpb_service_report_proto protoreflect.FileDescriptor
 
 const file_auditpb_service_report_proto_rawDesc = "" +
@@ -671,7 +680,7 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\x0eis_route_check\x18\x0f \x01(\bR\fisRouteCheck\x12!\n" +
 	"\ffirst_stripe\x18\x10 \x01(\rR\vfirstStripe\x12\x1f\n" +
 	"\vis_extended\x18\x11 \x01(\bR\n" +
-	"isExtended\"\xe2\x01\n" +
+	"isExtended\"\x89\x02\n" +
 	"\x14PieceChallengeResult\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\rR\x05alias\x12'\n" +
 	"\x0frequested_bytes\x18\x02 \x01(\x04R\x0erequestedBytes\x12%\n" +
@@ -680,7 +689,8 @@ const file_auditpb_service_report_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\x05 \x01(\bR\tisRefused\x12\x1f\n" +
 	"\vis_extended\x18\x06 \x01(\bR\n" +
-	"isExtended2r\n" +
+	"isExtended\x12%\n" +
+	"\x0eduration_nanos\x18\a \x01(\x03R\rdurationNanos2r\n" +
 	"\x0eServiceReports\x12`\n" +
 	"\rReportService\x12&.nimbara.audit.v1.ReportServiceRequest\x1a'.nimbara.audit.v1.ReportServiceResponseB*Z(github.com/nimbara/nimbara/proto/auditpbb\x06proto3"
 

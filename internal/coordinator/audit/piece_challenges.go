@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/coding/merkle"
 	"github.com/nimbara/nimbara/internal/coordinator/audit/schedule"
@@ -59,6 +60,7 @@ func decodeChallengeResult(result *auditpb.PieceChallengeResult) servicescore.Ch
 		RequestedBytes: result.RequestedBytes,
 		VerifiedBytes:  result.VerifiedBytes,
 		IsRefused:      result.IsRefused,
+		Duration:       time.Duration(result.DurationNanos),
 	}
 }
 

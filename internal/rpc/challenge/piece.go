@@ -108,6 +108,7 @@ func (reader PieceReader) ReadPiece(
 			break
 		}
 		remainingTime -= answer.nodeTime
+		result.DurationNanos += int64(answer.nodeTime)
 		result.VerifiedBytes += uint64(byteCount)
 	}
 	return result, nil

@@ -79,6 +79,8 @@ type ChallengeResult struct {
 	RequestedBytes, VerifiedBytes uint64
 	// IsRefused is set if the node answered with an error or with wrong bytes.
 	IsRefused bool
+	// Duration is the time that the node took for VerifiedBytes, or 0 if that is unknown.
+	Duration time.Duration
 }
 
 // PlanChallenges returns the challenges that reporter is to execute, and their expected traffic

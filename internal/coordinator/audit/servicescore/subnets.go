@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/clustertime"
 	"github.com/nimbara/nimbara/internal/model/fleet"
@@ -126,14 +127,7 @@ func (tracker *Tracker) recordSubnetResult(policy *Policy, node *fleet.Node, rol
 	subnet.lastRole = role
 	subnet.lastResultAt = now
 	if result.VerifiedBytes == result.RequestedBytes {
-		// The duration includes the wait for a report, so the rate is a lower bound.
-		duration := max(now.Sub(ended.startedAt), policy.GetReportInterval())
-		rateMultiple := int(policy.GetTransferTime(result.VerifiedBytes) / duration)
-		subnet.rateMultiple = max(subnet.rateMultiple, rateMultiple)
-		// A smaller piece arrives in time at half of the minimum rate, and so also from a node that trickles.
-		if policy.GetTransferTime(result.VerifiedBytes) > policy.ResponseTimeout {
-			subnet.isLineSlow = rateMultiple < fastLineRateMultiple
-		}
+		subnet.recordRate(policy, result, now.Sub(ended.startedAt))
 		return
 	}
 	subnet.rateMultiple = 0
@@ -143,6 +137,23 @@ func (tracker *Tracker) recordSubnetResult(policy *Policy, node *fleet.Node, rol
 	if subnet.isContended && !ended.mayHaveCollided {
 		// Each reporter reports in this time, and roleScore.earliestChallengeAt allows no second challenge in it.
 		subnet.concurrentRoundUntil = now.Add(policy.Interval * 3 / 4)
+	}
+}
+
+// recordRate takes a served challenge. reportDelay is the time from its start to its report.
+func (subnet *subnetState) recordRate(policy *Policy, served ChallengeResult, reportDelay time.Duration) {
+	transferTime := policy.GetTransferTime(served.VerifiedBytes)
+	// A smaller piece arrives in time at half of the minimum rate, and so also from a node that trickles. It may also fit into
+	// the burst of a slow line. Its reportDelay gives a lower bound of the rate.
+	isLarge := transferTime > policy.ResponseTimeout
+	duration := max(reportDelay, policy.GetReportInterval())
+	if isLarge && served.Duration > 0 {
+		duration = served.Duration
+	}
+	rateMultiple := int(transferTime / duration)
+	subnet.rateMultiple = max(subnet.rateMultiple, rateMultiple)
+	if isLarge {
+		subnet.isLineSlow = rateMultiple < fastLineRateMultiple
 	}
 }
 

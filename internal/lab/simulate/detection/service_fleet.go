@@ -213,7 +213,7 @@ func (model *serviceFleet) startChallenge(
 	model.challengeBytes += verifiedBytes
 	result := servicescore.ChallengeResult{
 		IsRouteCheck: challenge.IsRouteCheck, RequestedBytes: byteCount, VerifiedBytes: verifiedBytes,
-		IsRefused: answer.isRefused, IsExtended: challenge.IsExtended,
+		IsRefused: answer.isRefused, IsExtended: challenge.IsExtended, Duration: duration,
 	}
 	return runningChallenge{alias: challenge.Alias, result: result, endsAt: model.now.Add(duration)}
 }

@@ -53,6 +53,7 @@ func (line *sharedLine) runStep(model *serviceFleet) {
 		transfer, result := line.transfers[key], &challenge.result
 		transfer.sentBytes += line.bytesPerSecond * model.getStep().Seconds() / float64(len(running))
 		transfer.duration += model.getStep()
+		result.Duration = transfer.duration
 		result.VerifiedBytes = uint64(transfer.sentBytes) / rangeBytes * rangeBytes
 		if uint64(transfer.sentBytes) >= result.RequestedBytes {
 			result.VerifiedBytes = result.RequestedBytes

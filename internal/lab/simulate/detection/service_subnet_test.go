@@ -111,3 +111,31 @@ func TestStallingNodesDoNotMakeTheirNeighboursOnASlowLineUnserving(t *testing.T)
 		}
 	}
 }
+
+// A result waits for the next report, so that the challenges of the neighbours would seem to fill a slow line.
+func TestFastNeighboursDoNotDelayTheVerdictsOfTheirSubnet(t *testing.T) {
+	t.Parallel()
+	const lastCheater, lastNeighbour, pieceBytes = 7, 16, 400_000
+	nodes := newFleetWithSharedSubnet(1, lastNeighbour)
+	nodes.policy.ChallengeInterval = 30 * time.Second
+	nodes.policy.ChallengeBytesPerSecond = 0
+	nodes.deliver = func(ids.NodeAlias, servicescore.Reporter, uint64) delivery {
+		return delivery{bytesPerSecond: 10e6}
+	}
+	nodes.runFor(time.Minute, 0)
+	nodes.stallReads(func(alias ids.NodeAlias, _ servicescore.Reporter, byteCount uint64) bool {
+		return alias <= lastCheater && byteCount != shareBytes
+	})
+	for range 4 * time.Minute / nodes.getStep() {
+		nodes.runStep()
+		for _, reporter := range nodes.reporters {
+			for index := range reporter.challenges {
+				if result := &reporter.challenges[index].result; result.VerifiedBytes > rangeBytes {
+					result.RequestedBytes = pieceBytes
+					result.VerifiedBytes = pieceBytes
+				}
+			}
+		}
+	}
+	nodes.requireUnserving(t, func(node *fleet.Node) bool { return node.Alias <= lastCheater })
+}
