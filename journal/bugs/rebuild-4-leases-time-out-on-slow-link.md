@@ -19,9 +19,9 @@ succeeded for 37 to 47 s. The likely reason is that the canceled responses still
 **Fix.** If a batch of over 512 segments has a timeout, and most of its requests took over a second, the worker gives up all of it. It leases nothing for 4 s, in which those leases expire,
 and starts again with 64 segments. Starting every worker with small batches was rejected, because it would slow the start of each storm on fast links.
 
-**Test.** `TestSegmentsOfALostResponsePrecedeHealthierOnesOfALargeBatch` fails without the fix. In the scenario, the next request succeeded after 6 s.
+**Test.** `TestSegmentsOfALostResponsePrecedeHealthierOnesOfALargeBatch` fails without the fix. The scenario passed in 5 of 5 runs, and in a traced one the next request succeeded after 6 s.
 
 **Cost.** A worker pauses its leases for 4 s if most shards of such a batch have no leader, or are that slow.
 
 **Remainder.** While reads fill the link, about a third of the small requests time out too. Their segments wait 3 s each time, and healthier ones can pass them: the last of the lowest segments
-followed 520 and 1,400 others in two runs. `TestSegmentsOfALostResponsePrecedeHealthierOnesOfASmallBatch` is the expected failure.
+followed 41 to 1,560 others in five runs. `TestSegmentsOfALostResponsePrecedeHealthierOnesOfASmallBatch` is the expected failure.
