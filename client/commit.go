@@ -231,16 +231,21 @@ func (client *Client) sendWithRenewals(ctx context.Context, applyDeadline int64,
 	send func(ctx context.Context, applyDeadline int64) error, getDeadline func(context.Context) (int64, error),
 ) error {
 	err := send(admission.WithCommitPhase(ctx), applyDeadline)
-	if !errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
-		return err
-	}
-	ctx, cancel := withSharedTimeout(router.MarkContinuation(ctx), client.shared.options.MetadataTimeout)
-	defer cancel()
-	for errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
-		applyDeadline, err = getDeadline(ctx)
-		if err == nil {
-			err = send(admission.WithCommitPhase(ctx), applyDeadline)
+	renew := func(ctx context.Context) error {
+		applyDeadline, err := getDeadline(ctx)
+		if err != nil {
+			return err
 		}
+		return send(admission.WithCommitPhase(ctx), applyDeadline)
+	}
+	// A contended key needs MaxOrderRefusals renewals, so each has its own timeout. Any further ones share the last.
+	for count := 1; errors.Is(err, objecterror.ErrApplyDeadlineExceeded); count++ {
+		renewalContext, cancel := withSharedTimeout(router.MarkContinuation(ctx), client.shared.options.MetadataTimeout)
+		err = renew(renewalContext)
+		for count == objectlimit.MaxOrderRefusals && errors.Is(err, objecterror.ErrApplyDeadlineExceeded) {
+			err = renew(renewalContext)
+		}
+		cancel()
 	}
 	return err
 }

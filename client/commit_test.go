@@ -8,8 +8,10 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/nimbara/nimbara/internal/model/objecterror"
+	"github.com/nimbara/nimbara/internal/model/objectlimit"
 	"github.com/nimbara/nimbara/internal/model/rpcerror"
 	pb "github.com/nimbara/nimbara/proto/metadatapb"
 )
@@ -104,5 +106,39 @@ func TestErrorsOfTheCallerAreNeitherRetriedNorReplaced(t *testing.T) {
 				t.Errorf("Put of a %T returned %v, expected %v", body, err, failure)
 			}
 		}
+	}
+}
+
+func TestDistantWriteOutlastsTheRefusalsOfAContendedKey(t *testing.T) {
+	const roundTrip = 4 * time.Second
+	for refusalCount, expected := range map[int]error{objectlimit.MaxOrderRefusals: nil, 1000: ErrUnavailable} {
+		runInVirtualTime(t, 0, func(t *testing.T, cluster *fakeCluster) {
+			client := cluster.newClient(t)
+			commitCount := 0
+			link := sharedLink{cluster: cluster}
+			cluster.runLocked(func() {
+				cluster.admitRequest = func(request any) error {
+					_, isBegin := request.(*pb.BeginMutationRequest)
+					_, isCommit := request.(*pb.CommitObjectRequest)
+					if !isBegin && !isCommit {
+						return nil
+					}
+					if err := link.transmitCall(t.Context(), roundTrip); err != nil || isBegin {
+						return err
+					}
+					commitCount++
+					if commitCount <= refusalCount {
+						return objecterror.ErrApplyDeadlineExceeded
+					}
+					return nil
+				}
+			})
+			startedAt := time.Now()
+			_, err := client.Put(t.Context(), testBucket, "key", bytes.NewReader(nil), 0, PutOptions{})
+			maxDuration := (objectlimit.MaxOrderRefusals + 1) * client.shared.options.MetadataTimeout
+			if duration := time.Since(startedAt); !errors.Is(err, expected) || duration > maxDuration {
+				t.Errorf("with %d refusals, Put returned %v after %s, expected %v within %s", refusalCount, err, duration, expected, maxDuration)
+			}
+		})
 	}
 }

@@ -18,12 +18,8 @@ import (
 	"github.com/nimbara/nimbara/internal/replication"
 )
 
-const (
-	// MaxRefusals of one write bound its delay on a key on which faster writers overtake each of its attempts.
-	MaxRefusals = 3
-	// minTimeout leaves a million distinct deadlines for each time of a group, up to objectlimit.ApplyTimeout.
-	minTimeout = objectlimit.ApplyTimeout - time.Millisecond
-)
+// minTimeout leaves a million distinct deadlines for each time of a group, up to objectlimit.ApplyTimeout.
+const minTimeout = objectlimit.ApplyTimeout - time.Millisecond
 
 // Resource is the hash of what a write changes. A collision costs a renewal.
 type Resource uint64
@@ -127,13 +123,13 @@ func (sequencer *Sequencer) admitWrite(write Write, termStart, now clustertime.T
 	return nil
 }
 
-// recordRefusal returns false, and records nothing, for a deadline that follows MaxRefusals refused ones.
+// recordRefusal returns false, and records nothing, for a deadline that follows objectlimit.MaxOrderRefusals refused ones.
 func (sequencer *Sequencer) recordRefusal(writeID string, deadline clustertime.Time) (isRefused bool) {
 	record := cmp.Or(sequencer.current.refusals[writeID], sequencer.previous.refusals[writeID])
 	if record.count > 0 && deadline <= record.lastDeadline {
 		return true
 	}
-	if record.count == MaxRefusals {
+	if record.count == objectlimit.MaxOrderRefusals {
 		return false
 	}
 	sequencer.current.refusals[writeID] = refusalRecord{count: record.count + 1, lastDeadline: deadline}

@@ -83,9 +83,9 @@ func TestNewLeaderRefusesADeadlineThatOtherEntriesFollowed(t *testing.T) {
 func TestWriteOnAContendedKeyIsRefusedABoundedNumberOfTimes(t *testing.T) {
 	leader := newTestLeader(t)
 	slow := leader.beginWrite("key")
-	for range MaxRefusals {
+	for range objectlimit.MaxOrderRefusals {
 		leader.expectResult(leader.beginWrite("key"), nil)
-		for range 2 * MaxRefusals { // Duplicates of one attempt.
+		for range 2 * objectlimit.MaxOrderRefusals { // Duplicates of one attempt.
 			leader.expectResult(slow, objecterror.ErrApplyDeadlineExceeded)
 		}
 		slow.Deadline = leader.IssueDeadline(leader.now)

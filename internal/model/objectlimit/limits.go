@@ -58,6 +58,10 @@ func GetRetentionPeriod(size uint64) time.Duration {
 // RetentionRenewalInterval is the period at which a gateway renews the retention of a version that it is reading.
 const RetentionRenewalInterval = time.Minute
 
+// MaxOrderRefusals is how often a leader refuses one write because later ones have overtaken it. It bounds the delay
+// on a key on which faster writers overtake each attempt.
+const MaxOrderRefusals = 3
+
 // ApplyTimeout is the replicated time from the issue of an apply deadline to its end, and
 // so the longest delay of an abandoned write. It exceeds the 1 s by which the time of an
 // idle group lags, plus the 3 s for which a burst waits at a coordinator.
