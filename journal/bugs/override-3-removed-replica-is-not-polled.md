@@ -11,6 +11,6 @@ member's old replica. The two excluded voters later started, polled only each ot
 
 **Sibling (K10).** A configuration that an earlier version wrote lacks that entry. So a cold start of a group with fewer voters than are assigned to it also polls the assigned ones.
 
-**Cost.** A cold start between the two changes waits for that member, as one before or after them does. So does one while the replica count is being raised. The case was not reproduced on separate processes.
+**Cost.** A cold start between the two changes waits for that member, as one before or after them does. So [can one](order-2-cold-start-waits-for-added-coordinators.md) while the replica count is being raised. The case was not reproduced on separate processes.
 
 **Test.** `TestExcludedMembersPollTheMemberWhoseLostReplicaTheyHaveRemoved` scripts the scenario with both configurations, and fails without either fix. An earlier test replayed the seed, which stopped reaching the bug at 4af948b6.

@@ -192,11 +192,17 @@ func (g *group) listPolledMembers(configuration *pb.Configuration) []string {
 		isUnneeded := func(member string) bool { return !g.mayGetReplica(member) || isIgnored(member) }
 		absentMembers := slices.Clone(configuration.AbsentMembers)
 		// A configuration from below feature.Version3 does not list the member whose lost replica it has removed.
-		if assignedVoters := g.node.getAssignedVoters(g.id); countVoters(configuration) < len(assignedVoters) {
+		assignedVoters := g.node.getAssignedVoters(g.id)
+		if countVoters(configuration) < len(assignedVoters) && mayHaveRemovedReplica(configuration) {
 			absentMembers = append(absentMembers, assignedVoters...)
 		}
 		return g.listOtherMembers(configuration, slices.DeleteFunc(absentMembers, isUnneeded))
 	}
+}
+
+// mayHaveRemovedReplica is false if configuration still has every replica ID that its group has issued.
+func mayHaveRemovedReplica(configuration *pb.Configuration) bool {
+	return configuration.NextReplicaId != uint64(len(configuration.Replicas))+1
 }
 
 // SetOutdatedMembers replaces the members that cannot answer polls, but have shown otherwise since the node's start

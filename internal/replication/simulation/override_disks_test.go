@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nimbara/nimbara/internal/model/ids"
+	"github.com/nimbara/nimbara/internal/replication/consensus"
 	pb "github.com/nimbara/nimbara/proto/replicationpb"
 )
 
@@ -90,6 +91,20 @@ func checkPollOfRemovedMember(t *testing.T, isListedAsAbsent bool) {
 		s.expectNoLeaderFor(10*time.Second, "waiting for a poll reply from "+survivor.name)
 		s.startAll()
 		s.checkLiveness()
+	})
+}
+
+func TestColdStartOfAGrowingGroupIgnoresUnstartedMembers(t *testing.T) {
+	runScenario(t, 3, 5, 2, func(s *simulation) {
+		for _, name := range []string{"unstarted-0", "unstarted-1"} {
+			s.changeMembership(consensus.AddMember(name, name))
+			s.advance(time.Second)
+		}
+		if voters := s.getMembership().Assignments[ids.ControlGroup].Voters; len(voters) != 5 {
+			failf("the assigned voters are %v, expected 5", voters)
+		}
+		s.injectTotalCrash(nil, 0)
+		s.waitUntilAllServed(10 * time.Second)
 	})
 }
 
