@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -189,7 +190,7 @@ func testRefusedCopyHasAnErrorStatus(t *testing.T, cluster *devtest.Cluster) {
 	}
 }
 
-// No node answers until each client has received a byte.
+// No node answers until each AWS SDK has received a byte.
 func testSlowUploadKeepsItsClientWaiting(t *testing.T, cluster *devtest.Cluster) {
 	type upload struct {
 		fixture    *fixture
@@ -203,9 +204,15 @@ func testSlowUploadKeepsItsClientWaiting(t *testing.T, cluster *devtest.Cluster)
 	}
 	resumeNodes := pauseNodes(t, cluster)
 	var uploads []upload
+	var otherConnections []halfClosable
 	for _, f := range fixtures {
+		for _, headers := range [][]string{nil, {"Amz-Sdk-Invocation-Id", "1", "Origin", f.URL}} {
+			request := f.newRequest(t, http.MethodPut, "/other", nil, headers...)
+			otherConnections = append(otherConnections, f.sendPrefix(t, request, []byte{1}, 1))
+		}
 		for _, encode := range f.listPutEncoders(t) {
 			request, body := encode("/object", []byte("content"))
+			request.Header.Set("Amz-Sdk-Invocation-Id", "1")
 			connection := f.sendPrefix(t, request, body, len(body))
 			uploads = append(uploads, upload{f, connection, bufio.NewReader(connection)})
 		}
@@ -215,6 +222,12 @@ func testSlowUploadKeepsItsClientWaiting(t *testing.T, cluster *devtest.Cluster)
 		testcheck.RequireNoError(t, err)
 		if buffered, _ := upload.reader.Peek(upload.reader.Buffered()); !strings.HasPrefix("HTTP/1.", string(buffered)) {
 			t.Fatalf("received %q while no node answers, expected only %q and the rest of the protocol's name", buffered, first)
+		}
+	}
+	for _, connection := range otherConnections {
+		testcheck.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+		if size, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("a browser or an unknown client received %d bytes with error %v, expected none", size, err)
 		}
 	}
 	resumeNodes()

@@ -10,7 +10,7 @@ import (
 const protocolName = "HTTP/1.1"
 
 // statusPrefix keeps a client waiting while the gateway stores a body that it has received, which on a slow uplink
-// can outlast the client's read timeout. It sends protocolName byte by byte, which commits to no status.
+// can outlast the client's read timeout. It sends protocolName byte by byte, which states no status.
 type statusPrefix struct {
 	// mutex guards the following fields, and is held during each write.
 	mutex sync.Mutex
@@ -51,7 +51,10 @@ func (prefix *statusPrefix) stopSending() (remainder string) {
 
 // sendStatusPrefixAfterBody waits for the end of the body, because some clients stop sending once a response begins.
 func (request *request) sendStatusPrefixAfterBody() {
-	if !getClientConnection(request.http).isFlushed.Load() {
+	// Chromium takes a status line that ends before its code for 200, so only clients that are known to fail get one.
+	// A browser sends Origin with each PUT, also for the JavaScript SDK.
+	isNativeSDK := request.getHeader(sdkHeader) != "" && request.getHeader("Origin") == ""
+	if !isNativeSDK || !getClientConnection(request.http).isFlushed.Load() {
 		return
 	}
 	request.body.onEnd = func() {

@@ -25,11 +25,11 @@ For the last segment, the waits for memory and for the uplink and the transfer t
 so such uploads would run one at a time. Repeated "100 Continue" responses would keep boto3 waiting, but some clients refuse more than a few.
 
 **Fix.** The timeout of boto3 applies to each read, and every response begins with `HTTP/1.1`. So after the body's last byte, the gateway sends one of the first seven bytes of that name every
-25 s, and the response continues with the rest. It commits to no status, and a client sees an ordinary response in pieces. A pipelined request gets none, because the previous response may
+25 s, and the response continues with the rest. It commits to no status, and a client sees an ordinary response in pieces. [Only an AWS SDK](order-3-browser-takes-status-prefix-for-200.md) gets it. A pipelined request gets none, because the previous response may
 still be buffered. With five uploads of 40 MiB at 20 Mbit/s on separate processes, both boto3 calls and the aws CLI failed after 61 s before. Now they, rclone and s3cmd succeed after 86 to 124 s.
 `TestGateway/SlowUploadKeepsItsClientWaiting` fails without it. It costs one timer for each upload.
 
-**Open.** The backlog is unchanged. A wait of over 235 s still times out, as does a client that limits the time until all headers have arrived.
+**Open.** The backlog is unchanged. A wait of over 235 s still times out, as does another client, or one that limits the time until all headers have arrived.
 
 **Workaround.** Run fewer large uploads at once, or raise the read timeout. Every upload in the table succeeded with one of 200 s.
 
