@@ -192,6 +192,36 @@ func TestMergedCopyRestoresTheLaterContinuation(t *testing.T) {
 	}
 }
 
+func TestMergedContinuationsThatEndAtOneOffsetAreToldApart(t *testing.T) {
+	t.Parallel()
+	model := &offsiteModel{modelBackup: newModelBackup(t), offsite: fileContents{}}
+	addPoint := func(valueSize int) (segmentEnd int64) {
+		model.writeRow(1, "key", strings.Repeat("v", valueSize))
+		model.newest = model.addPoint()
+		return model.writer.GetEnd()
+	}
+	model.takeSnapshot()
+	addPoint(200)
+	model.reopen()
+	abandonedEnd := addPoint(200)
+	paths := model.listPaths(changesSuffix)
+	abandonedPath := paths[len(paths)-1]
+
+	model.revertHost(true)
+	start := model.writer.GetEnd()
+	overhead := addPoint(200) - start - 200
+	model.revertHost(true)
+	if end := addPoint(int(abandonedEnd - start - overhead)); end != abandonedEnd {
+		t.Fatalf("the second continuation ends at %d, expected %d", end, abandonedEnd)
+	}
+	model.reopen()
+	addPoint(200)
+	maps.Copy(model.offsite, model.readFiles(""))
+	model.writeFiles(model.offsite)
+	testcheck.RequireNoError(t, os.Chtimes(abandonedPath, time.Time{}, time.Now().Add(time.Hour)))
+	model.requirePoint(time.Time{}, model.newest)
+}
+
 func TestSupersededHistoryIsRestoredOnlyByItsExactTime(t *testing.T) {
 	t.Parallel()
 	for _, omitsIncarnation := range []bool{false, true} {

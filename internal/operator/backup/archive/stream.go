@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -40,10 +41,7 @@ func linkStreams(files []storedFile) map[int64]stream {
 		candidates = slices.DeleteFunc(candidates, func(candidate storedFile) bool { return candidate.getEnd() < file.offset })
 		var preceding stream
 		if len(candidates) > 0 {
-			// A Writer continues exactly at the end of a file, but a copy may have the tail that it has removed.
-			previous := slices.MinFunc(candidates, func(left, right storedFile) int {
-				return cmp.Or(cmp.Compare(left.getEnd(), right.getEnd()), right.modifiedAt.Compare(left.modifiedAt))
-			})
+			previous := selectPredecessor(candidates, file)
 			preceding = streams[previous.offset]
 			if isContinued[previous.offset] { // Only the first continuation may share the array.
 				preceding = slices.Clip(preceding)
@@ -54,6 +52,45 @@ func linkStreams(files []storedFile) map[int64]stream {
 		candidates = append(candidates, file)
 	}
 	return streams
+}
+
+// selectPredecessor returns the one of candidates that file continues. A Writer continues exactly at the end of a file, but a
+// copy may have the tail that it has removed. If two continuations end at the same offset, their last frames decide.
+func selectPredecessor(candidates []storedFile, file storedFile) storedFile {
+	nearest := slices.MinFunc(candidates, func(left, right storedFile) int {
+		return cmp.Or(cmp.Compare(left.getEnd(), right.getEnd()), right.modifiedAt.Compare(left.modifiedAt))
+	})
+	for _, other := range candidates {
+		if other.offset != nearest.offset && other.getEnd() == file.offset && precedesSegment(other, file) {
+			return other
+		}
+	}
+	return nearest
+}
+
+// precedesSegment reports whether the first frame of file follows the last one of previous. Damage makes it false.
+func precedesSegment(previous, file storedFile) bool {
+	last, previousError := readLastFrame(previous, previous.getEnd())
+	first, err := readLastFrame(file, file.offset+int64(len(changesMagic))+1)
+	return previousError == nil && err == nil && first.previousID == last.id
+}
+
+// readLastFrame returns the last frame of stored that starts before end.
+func readLastFrame(stored storedFile, end int64) (changeFrame, error) {
+	file, err := os.Open(stored.path)
+	if err != nil {
+		return changeFrame{}, err
+	}
+	defer file.Close()
+	frames := &frameReader{offset: stored.offset + int64(len(changesMagic))}
+	frames.source = bufio.NewReaderSize(io.NewSectionReader(file, int64(len(changesMagic)), stored.size), readBufferSize)
+	var payload []byte
+	for frames.offset < end {
+		if payload, err = frames.readFrame(); err != nil {
+			return changeFrame{}, err
+		}
+	}
+	return parseChangeFrame(payload, math.MaxInt32)
 }
 
 // findSegment requires an offset that is not before the stream.
