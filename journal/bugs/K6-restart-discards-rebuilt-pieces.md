@@ -19,4 +19,5 @@ In a first version, five restarts grew 301 files to 1,831, because each process 
 A recovered piece can duplicate one that another repair rebuilds meanwhile.
 
 **What remains.** A worker without a working disk has nowhere to keep pieces: `TestRebuiltPiecesOutlastARestartOfAWorkerWithAFullDisk` is the expected failure. A task whose pieces are
-dropped for a full index or a failed spool also removes its checkpoints. A restart loses the pieces of the last 2 s, and the receipts without a commit, unless their pieces had a checkpoint.
+dropped for a full index or a failed spool also removes its checkpoints. A restart loses the pieces of the last 2 s, and the receipts without a commit, unless their pieces had a checkpoint
+([resume-1](resume-1-restart-loses-uncommitted-pieces.md)).

@@ -289,6 +289,7 @@ func (entry *commitEntry) updateQueue(ctx context.Context, hasProgressed map[ids
 		entry.queue.RecordSalvageResult(leaseID, item.ID, false)
 		if hasProgressed[item.ID] {
 			entry.queue.Requeue(leaseID, item)
+			entry.queue.Resume(item)
 		} else {
 			entry.queue.Defer(leaseID, item, now)
 		}

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/nimbara/nimbara/internal/model/fleet"
 	"github.com/nimbara/nimbara/internal/model/ids"
 	"github.com/nimbara/nimbara/internal/rpc/piecerpc/piecetest"
+	"github.com/nimbara/nimbara/proto/repairpb"
 )
 
 // expectLowHealth expects that a segment is below minHealth, because of the bug with bugName.
@@ -88,5 +90,24 @@ func TestHungHoldersWithoutAVerdictDelayNoOtherRepair(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestStoredPiecesWithoutACommitOutlastARestartOfTheirWorker(t *testing.T) {
+	runWithCheckpoints(t, func(_ *testing.T, cluster *virtualCluster) {
+		cluster.addSegments(1, smallSize, checkpointedHealth)
+		cluster.setCommitHook(func(ctx context.Context, _ *repairpb.CommitResultsRequest) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		stop := cluster.startWorker()
+		time.Sleep(checkpointDelay)
+		stop()
+		time.Sleep(time.Second) // The worker has ended.
+		cluster.setFacts(lostHolderCount, fleet.Offline)
+		cluster.setCommitHook(func(context.Context, *repairpb.CommitResultsRequest) error { return nil })
+		cluster.startWorker()
+		time.Sleep(20 * time.Second)
+		cluster.expectLowHealth("resume-1", ids.RequiredPieces)
 	})
 }

@@ -226,10 +226,28 @@ func (queue *Queue) Requeue(id LeaseID, item Item) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if index, found := queue.findLeased(id, item.ID); found {
-		queue.arena.entries[index].failureCount = 0
-		queue.arena.entries[index].scanGeneration = queue.scanGeneration
-		queue.updateEntry(index, item, stateWaiting)
+		queue.requeueEntry(index, item)
 	}
+}
+
+// Resume makes a segment wait that has gained a piece and still needs work, unless a lease holds it. An unrecoverable
+// one is in no lease, and would otherwise remain absent or deferred.
+func (queue *Queue) Resume(item Item) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	index, found := queue.indexes[item.ID]
+	switch {
+	case !found:
+		queue.offerItem(item)
+	case queue.arena.entries[index].state == stateDeferred:
+		queue.requeueEntry(index, item)
+	}
+}
+
+func (queue *Queue) requeueEntry(index entryIndex, item Item) {
+	queue.arena.entries[index].failureCount = 0
+	queue.arena.entries[index].scanGeneration = queue.scanGeneration
+	queue.updateEntry(index, item, stateWaiting)
 }
 
 // Defer postpones a segment on which the holder of lease id made no progress. It

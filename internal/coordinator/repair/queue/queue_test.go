@@ -249,3 +249,16 @@ func TestLowerRankEndsARetryDelay(t *testing.T) {
 		t.Fatalf("leased %v after the first failed repair, expected a delay that ignores the failed moves", leased)
 	}
 }
+
+func TestSegmentThatGainsAPieceOutsideItsLeaseWaitsAgain(t *testing.T) {
+	absent, deferred, leased := newItem(0, 35), newItem(1, 36), newItem(2, 37)
+	queue := New(10, origin)
+	queue.Offer(deferred)
+	queue.Offer(leased)
+	checkLease(t, queue, 1, allRepairs, origin, deferred, leased)
+	queue.Defer(1, deferred, origin)
+	for _, item := range []Item{absent, deferred, leased} {
+		queue.Resume(item)
+	}
+	checkLease(t, queue, 2, allRepairs, origin, absent, deferred)
+}
