@@ -384,6 +384,17 @@ membership, overload, quotas, fairness between accounts, subnet and owner limits
 **Read and left.** During a real mass failure, a node that was already unserving is paid too, and one small piece can end its first verdict.
 Renewals that queue up during a failover each restore the same lease, and each of those reads its segments.
 
+## Contradictions in the manual of v0.4.0
+
+A model compared the manual with itself and with v0.3.0's, and listed 14 contradictions and 15 weaker promises.
+
+| Subject | Resolution |
+|---|---|
+| Stale reads from an isolated old quorum; revocations after `--until`; restarts of workers; errors in a rolling restart; nodes of one subnet on a shared line | The product changed |
+| 3 or 5 replicas; the operator and compliance mode; the time limit of a download; the ignored checksum of a presigned URL; the allowance of deferred pay; requests and old nodes in a rotation; the backup's delay of writes; exiting nodes among the 35; urgent and other repair; suspension and disqualification; `seconds_to_safe` | One statement was imprecise, and is corrected |
+| Write loss in an override; audits lost in a restore; nodes that fail only some readers or delay their reads; old disk images; old nodes in a rotation; late containment; the duration of a repair and of a suspension | The README lists them again |
+| The extra piece at a change of the control leader; the emergency limit; the exit's sample; the quarter of the fleet that a lease needs | They remain, as stated limits |
+
 ## The tests of each guarantee
 
 The checks are those of `nimbara-lab faults`.
