@@ -54,9 +54,7 @@ type wireBody struct {
 	timer        stallTimer
 	trace        *requesttrace.Trace
 	// onQuantum, if set, is called after each bodyQuantum of bytes.
-	onQuantum func()
-	// onEnd, if set, is called once after the last byte.
-	onEnd      func()
+	onQuantum  func()
 	isDraining bool
 	err        error
 }
@@ -107,10 +105,6 @@ func (body *wireBody) Read(destination []byte) (int, error) {
 		body.err = errRequestTimeout
 	default:
 		body.err = errIncompleteBody
-	}
-	if body.onEnd != nil && (body.isComplete() || body.readCount == body.declaredSize) {
-		body.onEnd()
-		body.onEnd = nil
 	}
 	return readCount, body.err
 }

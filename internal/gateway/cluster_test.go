@@ -146,7 +146,6 @@ func TestGateway(t *testing.T) {
 	t.Run("AbandonedWritesAreDropped", func(t *testing.T) { testAbandonedWritesAreDropped(t, cluster) })
 	t.Run("ClosingAlertAbandonsAWrite", func(t *testing.T) { testClosingAlertAbandonsAWrite(t, cluster) })
 	t.Run("SlowCopyKeepsItsConnectionAlive", func(t *testing.T) { testSlowCopyKeepsItsConnectionAlive(t, cluster) })
-	t.Run("SlowUploadKeepsItsClientWaiting", func(t *testing.T) { testSlowUploadKeepsItsClientWaiting(t, cluster) })
 	t.Run("RefusedCopyHasAnErrorStatus", func(t *testing.T) { testRefusedCopyHasAnErrorStatus(t, cluster) })
 	t.Run("StalledClientIsDisconnected", func(t *testing.T) { testStalledClientIsDisconnected(t, cluster) })
 	t.Run("AccountsAreIsolated", func(t *testing.T) { testStalledAccountLeavesCapacityForAnother(t, cluster) })

@@ -53,8 +53,6 @@ type clientConnection struct {
 	// isStalled makes the writes after a timeout, such as the closing TLS alert, fail at once.
 	isStalled     atomic.Bool
 	hasUnreadBody atomic.Bool
-	// isFlushed is false during a pipelined request, when fasthttp may still buffer a part of the previous response.
-	isFlushed atomic.Bool
 	// isExcess is set for a connection beyond the limit, whose request is refused.
 	isExcess atomic.Bool
 	owner    connectionOwner
@@ -99,9 +97,6 @@ func (connection *clientConnection) setActive(isActive bool) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	connection.isActive.Store(isActive)
-	if !isActive {
-		connection.isFlushed.Store(false)
-	}
 }
 
 // stopWhenIdle makes the wait for a request time out, now or after the active one.
@@ -122,9 +117,6 @@ func (connection *clientConnection) Read(destination []byte) (int, error) {
 		return readAvailableBytes(connection.socket, destination)
 	}
 	connection.deliveries.markFlushed()
-	if !connection.isActive.Load() {
-		connection.isFlushed.Store(true)
-	}
 	if connection.isStopping.Load() && !connection.isActive.Load() {
 		return 0, os.ErrDeadlineExceeded
 	}

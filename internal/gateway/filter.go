@@ -102,7 +102,6 @@ func (filter *requestFilter) wrapHandler(next fasthttp.RequestHandler) fasthttp.
 			request.cancelOnDisconnect()
 		}
 		next(exchange)
-		request.completeStatusPrefix()
 		if filter.accessLog != nil {
 			request.scheduleAccessLine()
 		}
@@ -204,9 +203,6 @@ func (filter *requestFilter) serve(ctx fiber.Ctx, request *request) (err error) 
 	request.http.URI().SetPath(request.target.signedPath) // versitygw's verifiers encode it again.
 	if err := request.routeAndAuthenticate(ctx); err != nil {
 		return err
-	}
-	if request.route.hasObjectData() {
-		request.sendStatusPrefixAfterBody()
 	}
 	ctx.Path(request.target.getPath())
 	return ctx.Next()

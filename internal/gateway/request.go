@@ -46,8 +46,6 @@ type request struct {
 	keyEscaper
 	// slowResponse, if set, replaces the body that versitygw has written.
 	slowResponse *slowResponse
-	// statusPrefix is set at the end of an upload's body.
-	statusPrefix *statusPrefix
 	cleanups     []func()
 	// onCompletion, if set, follows the cleanups.
 	onCompletion func()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/nimbara/nimbara/internal/base/testcheck"
-	"github.com/nimbara/nimbara/internal/gateway"
 	"github.com/nimbara/nimbara/internal/gateway/gatewaytest"
 	"github.com/nimbara/nimbara/internal/operator/devcluster"
 	"github.com/nimbara/nimbara/internal/operator/devcluster/devtest"
@@ -187,57 +185,5 @@ func testRefusedCopyHasAnErrorStatus(t *testing.T, cluster *devtest.Cluster) {
 	testcheck.RequireNoError(t, cluster.Resume("coordinator-0"))
 	for request, connection := range connections {
 		checkEqual(t, "status of the copy to "+request.URL.Path, readStatus(t, connection), expectedStatuses[request])
-	}
-}
-
-// No node answers until each AWS SDK has received a byte.
-func testSlowUploadKeepsItsClientWaiting(t *testing.T, cluster *devtest.Cluster) {
-	type upload struct {
-		fixture    *fixture
-		connection halfClosable
-		reader     *bufio.Reader
-	}
-	var fixtures []*fixture
-	for _, scheme := range gatewaytest.Schemes {
-		server := gatewaytest.Start(t, cluster, scheme, func(config *gateway.Config) { config.StallTimeout = 3 * time.Second })
-		fixtures = append(fixtures, newFixture(t, cluster, server))
-	}
-	resumeNodes := pauseNodes(t, cluster)
-	var uploads []upload
-	var otherConnections []halfClosable
-	for _, f := range fixtures {
-		for _, headers := range [][]string{nil, {"Amz-Sdk-Invocation-Id", "1", "Origin", f.URL}} {
-			request := f.newRequest(t, http.MethodPut, "/other", nil, headers...)
-			otherConnections = append(otherConnections, f.sendPrefix(t, request, []byte{1}, 1))
-		}
-		for _, encode := range f.listPutEncoders(t) {
-			request, body := encode("/object", []byte("content"))
-			request.Header.Set("Amz-Sdk-Invocation-Id", "1")
-			connection := f.sendPrefix(t, request, body, len(body))
-			uploads = append(uploads, upload{f, connection, bufio.NewReader(connection)})
-		}
-	}
-	for _, upload := range uploads {
-		first, err := upload.reader.Peek(1)
-		testcheck.RequireNoError(t, err)
-		if buffered, _ := upload.reader.Peek(upload.reader.Buffered()); !strings.HasPrefix("HTTP/1.", string(buffered)) {
-			t.Fatalf("received %q while no node answers, expected only %q and the rest of the protocol's name", buffered, first)
-		}
-	}
-	for _, connection := range otherConnections {
-		testcheck.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
-		if size, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Errorf("a browser or an unknown client received %d bytes with error %v, expected none", size, err)
-		}
-	}
-	resumeNodes()
-	for _, upload := range uploads {
-		for _, responseName := range []string{"slow upload", "next request"} {
-			response, err := http.ReadResponse(upload.reader, nil)
-			testcheck.RequireNoError(t, err)
-			testcheck.RequireNoError(t, response.Body.Close())
-			checkEqual(t, "status line of the "+responseName, response.Proto+" "+response.Status, "HTTP/1.1 200 OK")
-			testcheck.RequireNoError(t, upload.fixture.newRequest(t, http.MethodGet, "/object", nil).Write(upload.connection))
-		}
 	}
 }

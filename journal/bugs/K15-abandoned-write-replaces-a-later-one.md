@@ -22,3 +22,5 @@ would tie a key's rate to its slowest writer. A close that reaches the gateway l
 
 **Cost.** Two round trips for each refusal, and one renewal for each write that spans a change of leader. In one run each on a busy machine, the distant put of a key that
 8 near clients wrote continually took 8.0 s instead of 3.2 s. Those clients made 3,758 puts in 10 s, against 3,513.
+
+A deletion of a bucket has no request ID, so all deletions of one bucket within 10 s share the three refusals.

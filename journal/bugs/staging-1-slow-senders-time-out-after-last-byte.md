@@ -1,6 +1,6 @@
 # staging-1: concurrent uploads time out after their last byte on a slow uplink
 
-**Partly fixed.** A model that tested the product found it. It needs no fault, costs only availability, and is also in 7556186.
+**Open.** A model that tested the product found it. It needs no fault, costs only availability, and is also in 7556186.
 
 **How it shows.** A gateway with 1 GiB and an uplink of 100 Mbit/s received three PutObject calls of 190 to 200 MiB from one account,
 each sent at 20 MiB/s. boto3, without retries, sent a whole body and then had no response within its read timeout of 60 s.
@@ -24,13 +24,10 @@ For the last segment, the waits for memory and for the uplink and the transfer t
 **Not built.** A fix needs a backlog of under 30 s, a fair queue for it, and bodies that wait for that queue. The estimate of the uplink counts 35 s for a segment on slow nodes,
 so such uploads would run one at a time. Repeated "100 Continue" responses would keep boto3 waiting, but some clients refuse more than a few.
 
-**Fix.** The timeout of boto3 applies to each read, and every response begins with `HTTP/1.1`. So after the body's last byte, the gateway sends one of the first seven bytes of that name every
-25 s, and the response continues with the rest. It commits to no status, and a client sees an ordinary response in pieces. [Only an AWS SDK](order-3-browser-takes-status-prefix-for-200.md) gets it. A pipelined request gets none, because the previous response may
-still be buffered. With five uploads of 40 MiB at 20 Mbit/s on separate processes, both boto3 calls and the aws CLI failed after 61 s before. Now they, rclone and s3cmd succeed after 86 to 124 s.
-`TestGateway/SlowUploadKeepsItsClientWaiting` fails without it. It costs one timer for each upload.
-
-**Open.** The backlog is unchanged. A wait of over 235 s still times out, as does another client, or one that limits the time until all headers have arrived.
+**Undone attempt** (33d3b181). The timeout of boto3 applies to each read, and every response begins with `HTTP/1.1`. So after the body's last byte, the gateway sent one byte of that name
+every 25 s. With five uploads of 40 MiB at 20 Mbit/s on separate processes, both boto3 calls and the aws CLI had failed after 61 s, and then succeeded after 103 to 122 s. But a response
+that ends within those bytes [can look like a success](order-3-browser-takes-status-prefix-for-200.md).
 
 **Workaround.** Run fewer large uploads at once, or raise the read timeout. Every upload in the table succeeded with one of 200 s.
 
-**Tests.** The two tests of the causes are expected to fail.
+**Tests.** Both are expected to fail.
