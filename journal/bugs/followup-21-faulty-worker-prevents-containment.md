@@ -29,4 +29,5 @@ node with 32 open challenges, and an honest node that only this worker reached s
 
 **Tests.** `TestWorkerInARestartLoopDoesNotPreventContainment` and `TestWorkerThatRecoversEndsTheContainmentOfANodeThatOnlyItReaches`.
 
-**Remaining,** by reading. A control leader forgets the unconfirmed timeouts of its predecessor, so none is confirmed while the leader changes every 45 s.
+**Remaining.** A control leader forgets the unconfirmed timeouts of its predecessor. In the package's harness, 20 failovers 10 s apart left the node uncontained in 12 of 30 trials, and at 30 s in none.
+Beside a restarting worker, that was 30 of 30 at 10 s, and 28 at 40 s. No fix was tried. `TestFrequentFailoversDoNotPreventContainment` is expected to fail.

@@ -10,6 +10,6 @@ jump of a restore and the outages of a shard, which the age omits. So that windo
 **Sibling.** The jump also counted toward a `Date`, which other downtime postpones. A restore now adds it to each date. An override's jump is unknown to the
 control state, so a date then waits only for the majority's wall clock and the operator's resumption of the rules.
 
-**Cost.** If the account is suspended in the backup, the time before the restore postpones its rules twice. That is from reading the code.
+**Cost.** If the account is suspended in the backup, the time before the restore postpones its dates twice. `TestSuspensionThatSpansARestorePostponesADateOnce` is expected to fail.
 
 **Test.** `TestSuspensionBeforeARestoreCountsTowardNoAge` and `TestTimeBeforeARestorePostponesEachDate`.

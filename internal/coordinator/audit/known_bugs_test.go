@@ -42,3 +42,21 @@ func TestRestoreOfAnOldBackupKeepsPendingChallenges(t *testing.T) {
 		return nil
 	})
 }
+
+func TestFrequentFailoversDoNotPreventContainment(t *testing.T) {
+	h := newHarness(t, 50)
+	workers := []*testWorker{{name: "restarting", crashesAtTimeouts: true}, {name: "working"}}
+	h.runWorkers(time.Minute, h.requireEveryNodeEligible, workers...)
+	h.behaviors[subject] = answerAlways(reputation.OutcomeUnanswered)
+	bug := testcheck.KnownBug{Name: "followup-21", ExpectedError: errors.New("the node is not contained after 10 minutes of failovers")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		for range 120 {
+			h.failOver()
+			h.runWorkers(5*time.Second, func() {}, workers...)
+			if h.getFacts(subject).HasAny(fleet.Contained) {
+				return nil
+			}
+		}
+		return bug.ExpectedError
+	})
+}

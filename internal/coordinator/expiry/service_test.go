@@ -83,14 +83,17 @@ func (group unconfirmedGroup) GetConfirmedWallTime() time.Time {
 	return group.GetWallTime().Add(-group.clockError)
 }
 
-func (f *fixture) requireAfterPasses(expected error) {
-	f.t.Helper()
+func (f *fixture) readAfterPasses() error {
 	f.service.runDuePasses(f.t.Context(), f.completed)
-	err := f.GetGroup(ids.ShardID(0).Group()).Read(f.t.Context(), func(store kv.Reader, _ clustertime.Time) error {
+	return f.GetGroup(ids.ShardID(0).Group()).Read(f.t.Context(), func(store kv.Reader, _ clustertime.Time) error {
 		_, err := metadata.ReadVersion(store, 1, "key", "")
 		return err
 	})
-	if !errors.Is(err, expected) {
+}
+
+func (f *fixture) requireAfterPasses(expected error) {
+	f.t.Helper()
+	if err := f.readAfterPasses(); !errors.Is(err, expected) {
 		f.t.Fatalf("the read returned the error %v, expected %v", err, expected)
 	}
 }

@@ -157,6 +157,14 @@ func TestInconsistentUploadIsFlaggedAndBlamesNoNode(t *testing.T) {
 	if _, putCount, _ := cluster.countTransfers(); putCount != 0 {
 		t.Errorf("%d pieces were stored, expected 0", putCount)
 	}
+	bug := testcheck.KnownBug{Name: "known-28", ExpectedError: errors.New("an acknowledged segment stays injured")}
+	testcheck.ExpectFailure(t, bug, func() error {
+		sum, err := cluster.getTotals()
+		if err == nil && sum.belowThreshold > 0 {
+			return bug.ExpectedError
+		}
+		return err
+	})
 }
 
 func TestOfflineGraceAndReturningNodes(t *testing.T) {
