@@ -47,5 +47,27 @@ The machines differ, so compare each column with its first row. A commit took 0.
 
 ## Do the fixes hold among 20,020 nodes?
 
-The question of the next run: do power losses, the loss of a zone and of regions, a rotation, an overload during the repair, and a restore with a complete reconciliation
-lose no key, and meet their limits? One machine cannot answer it, for the reason above.
+Mostly. One run of 82c1b3f6 on virtual machines had nine coordinators of 4 cores in three zones 30, 50 and 70 ms apart, three gateways, three workers and a continuous backup.
+Settings were the defaults, except private addresses, shared subnets, no background repair, and no offline grace from the end of the first partition until after the restore. Customers offered about 680 requests a second.
+None of 842,000 recorded requests had a wrong answer. Two times are from two repetitions, and the status was polled every 2 to 5 s.
+
+| Event | Result |
+|---|---|
+| No request for 67 s | The archive grew by 1.8 kB/s, or 160 MB a day. Before [scale-2](bugs/scale-2-audits-grow-the-archive.md) it was 207 kB/s |
+| Power loss of all coordinators for 5 s | Served, and a restore point, after about 21 and 13 s. No node went offline |
+| Power loss of all nodes for 60 s | None was offline 26 and 23 s after their start. **46,304 of 67,000 segments were repaired,** and then 15,742 of 332,000, because they are urgent while the nodes return |
+| A zone and two regions cut off for 150 s; then power loss of a worker and of a third region | No failed request in the other zones. The lowest health rose from 31 to 34 in 10 s, and none was below 41 within 37 s of the detection |
+| A region cut off | 59,968 segments were repaired in about 14 s |
+| The same, while one account has 12,000 requests in progress | 62,676 in about 14 s. Other accounts had no failure, and the probes waited at most 1.6 s |
+| A route change, then a rolling restart for a secrets rotation | No failed request and no demotion. All 128 shards were rewrapped |
+| Power loss of all coordinators, and a restore | Unlocked after 60 s. Of 315,236 keys, 144 were older, all acknowledged within 1.4 s after the restore point |
+| `admin reconcile` | 168 s for 325,275 segments. It adopted 71 pieces and marked none lost |
+
+Before the restore all 289,147 keys were right. Samples of 2.4 million pieces before it and 2.6 million after it had no defect, and no node failed an audit.
+Apart from the outages of all coordinators, the newest restore point was at most 4.7 s old.
+
+**[scale-5](bugs/scale-5-busy-coordinators-demote-each-other.md) remains in part.** After each of two partitions, the returning zone's coordinators were unfit for their lag, and two and then one of them reported `slow_disk`,
+with no disk slowed. The first power loss of the coordinators demoted one as `caller_link`, and that of the nodes one as `slow_cpu`, each for about 25 s. The second ones demoted none.
+
+**Not measured:** the peak load, segments above 29 KiB, an overload of the coordinators (this one saturated the gateways), and a reconciliation of over one batch or with silent nodes.
+This one took longer than the [estimate](bugs/scale-1-reconcile-exhausts-connections.md) of at most 72 s for a batch, perhaps because every piece was recent. A last sample of pieces, after the repeated faults, had not started after 6 minutes, for an unknown reason.
