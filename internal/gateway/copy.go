@@ -78,7 +78,7 @@ func (cluster *clusterBackend) CopyObject(
 	default: // No content is read, so the status waits for the result.
 		var updated client.Object
 		updated, err = cluster.updateInPlace(request, source, changes)
-		if !errors.Is(err, client.ErrVersionImmutable) {
+		if !needsNewVersion(source, err) {
 			request.reportExpiration(updated.Expiration)
 			return newCopyOutput(updated, updated.VersionID), request.convertError(err)
 		}
@@ -91,7 +91,7 @@ func (cluster *clusterBackend) CopyObject(
 	output, err = runWithKeepAlive(request, func() (s3response.CopyObjectOutput, error) {
 		if isUpdate {
 			updated, err := cluster.updateInPlace(request, source, changes)
-			if !errors.Is(err, client.ErrVersionImmutable) {
+			if !needsNewVersion(source, err) {
 				return newCopyOutput(updated, updated.VersionID), err
 			}
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 
 	"github.com/versity/versitygw/s3err"
@@ -25,6 +26,13 @@ func (request *request) isCopyOntoItself(source copySource, destination objectNa
 	}
 	bucket, err := request.getClient().GetBucket(request.ctx, source.bucket)
 	return bucket.Versioning == client.Unversioned, err
+}
+
+// needsNewVersion takes the error of updateInPlace. Versioning can begin after isCopyOntoItself, and a delete marker
+// then hides the null version from an update.
+func needsNewVersion(source copySource, updateError error) bool {
+	return errors.Is(updateError, client.ErrVersionImmutable) ||
+		(source.versionID == client.NullVersionID && errors.Is(updateError, client.ErrObjectNotFound))
 }
 
 // updateInPlace stores no piece.
@@ -56,7 +64,7 @@ func (cluster *clusterBackend) updateCurrentVersion(
 	case !changes.ReplaceMetadata:
 		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case source.conditions != readConditions{}:
-		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
+		if object, _, err = request.getClient().HeadVersion(request.ctx, source.bucket, source.key, source.versionID, 0); err == nil {
 			err = source.checkConditions(object)
 		}
 	default: // As the source of a copy, the object needs the permission to read.
