@@ -58,6 +58,13 @@ Repeating every package with virtual time on an overloaded machine found three m
 | `TestOutdatedScanRestartsAfterEachPartOfALossWithinTheSettlingDuration` | The time for which it held an observer counted as the scan's work, so the scan paused if the real processors were saturated | A scan's work is counted from its first row |
 | `TestSuspendedWorkerKeepsNoLeaseAndReadsNothing`, 2 of 160 runs | A canceled read counts as a whole piece, and only sometimes misses the last report. The bytes that the nodes send are no better: they finish a response | It requires that the segment is not rebuilt. That passed 300 times, and fails if the job continues |
 
+Two more failed in a whole run beside other work.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestReadsNeedExactly29GoodPieces` | Customers were refused for lack of the fleet lease. By the code, `dev up` had returned while up to an eighth of the nodes did not count for it, and the test killed the first 51 of 80 within 5 s | `dev up` waits for all, which took up to 2 s more. The race was not reproduced on purpose |
+| `TestGateway/SaturatedGatewayAnswersSlowDown` | Its last upload was refused, apparently behind the uploads whose connections it had just closed | It waits until the gateway has ended those, and still sends that upload once |
+
 ## The wall time of the suite
 
 A model ran the real-process tests one by one, on 4 cores of a machine with a load average of 50 to 900.

@@ -116,7 +116,7 @@ A node that reports too much counts like one that does not follow, so no rule fo
 | **Always wait for the quorum** | Chosen |
 
 The cost is that a change counts after up to two heartbeat intervals and 1 s, instead of 0.2 s. If the earlier nodes lose their quorum in that time, the fleet needs a recount.
-`dev up` waits until seven eighths of its nodes count. A node syncs its session once for every 1.6% to 3% of the fleet that joins or leaves.
+`dev up` waits until all of its nodes count. A node syncs its session once for every 1.6% to 3% of the fleet that joins or leaves.
 
 ## The fleet of the backup
 

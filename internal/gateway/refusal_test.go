@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -161,7 +162,7 @@ func testSaturatedGatewayAnswersSlowDown(t *testing.T, cluster *devtest.Cluster)
 	f := newFixture(t, cluster, gatewaytest.Start(t, cluster, "http", func(settings *gateway.Config) {
 		settings.MaxActiveRequests = 1
 	}))
-	var connections []net.Conn
+	var connections []halfClosable
 	testcheck.RequireNoError(t, poll.WaitUntil(t.Context(), time.Millisecond, func() error {
 		for range 8 {
 			connections = append(
@@ -178,8 +179,14 @@ func testSaturatedGatewayAnswersSlowDown(t *testing.T, cluster *devtest.Cluster)
 		}
 		return nil
 	}))
+	// An upload stays in the queue until the gateway has ended it. One that it has refused may have been reset.
 	for _, connection := range connections {
-		_ = connection.Close()
+		_ = connection.CloseWrite()
+	}
+	for _, connection := range connections {
+		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the gateway has not ended an upload whose client closed the connection")
+		}
 	}
 	f.put(t, "object", newContent(1<<10))
 }

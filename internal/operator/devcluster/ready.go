@@ -11,7 +11,6 @@ import (
 
 	"github.com/nimbara/nimbara/internal/base/poll"
 	"github.com/nimbara/nimbara/internal/model/fleet"
-	"github.com/nimbara/nimbara/internal/model/ids"
 )
 
 const (
@@ -75,18 +74,17 @@ func (cluster *Cluster) startWithFleet(ctx context.Context, overrides map[string
 	)
 }
 
-// waitForLeaseFleet returns once seven eighths of nodeCount new nodes count for the fleet lease, and enough
-// for a segment. Until then, the lease needs a quorum of the first ones.
+// waitForLeaseFleet returns once all nodeCount new nodes count for the fleet lease. Until then, the lease needs a
+// quorum of the first ones.
 func (cluster *Cluster) waitForLeaseFleet(ctx context.Context, nodeCount int) error {
 	clients, err := cluster.Connect()
 	if err != nil {
 		return err
 	}
 	defer clients.Close()
-	maxUncountedCount := min(nodeCount/8, max(nodeCount-ids.MinimumCommitPieces, 0))
 	return poll.WaitUntil(ctx, readyPollInterval, func() error {
 		uncountedCount, err := clients.Admin.CountNodesOutsideTheLease(ctx)
-		if err == nil && uncountedCount > maxUncountedCount {
+		if err == nil && uncountedCount > 0 {
 			return fmt.Errorf("%d of %d nodes do not count for the fleet lease yet", uncountedCount, nodeCount)
 		}
 		return err
