@@ -53,3 +53,17 @@ show no cost beyond the noise. Each figure is the median rate a second, with the
 | `storm --nodes 400 --segments 25000`, repairs | 7,612 (7,493 to 10,374) | 8,823 (6,680 to 9,407) |
 
 Deletions, listings and the CLI were not timed in this comparison.
+
+## The fixes from 88ee4898 to 86a2673f
+
+They added the order of a key's writes, the workers' checkpoints and the bound on batch deletions. The method is the same, and each pair of ranges overlaps.
+
+| Workload | 88ee4898 | 86a2673f |
+|---|---|---|
+| `load --duration 5s`, S3 uploads of 29 KiB | 3,444 (2,660 to 3,728) | 3,438 (3,342 to 3,619) |
+| S3 downloads of 29 KiB | 6,285 (5,677 to 6,464) | 5,762 (5,658 to 6,424) |
+| S3 uploads of 32 MiB | 32 (18 to 33) | 32 (32 to 35) |
+| Uploads of 29 KiB by the Go client | 2,719 (2,504 to 2,722) | 2,651 (2,441 to 2,701) |
+| `storm --nodes 140 --segments 20000 --health 42-52`, repairs | 1,605 (1,603 to 1,762) | 1,609 (1,592 to 1,749) |
+
+That storm lasts a second, and its targets are fast, so it does not show the cost of writing checkpoints. Deletions, listings and the CLI were not timed.
