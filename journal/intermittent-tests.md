@@ -65,6 +65,8 @@ Two more failed in a whole run beside other work.
 | `TestReadsNeedExactly29GoodPieces` | Customers were refused for lack of the fleet lease. By the code, `dev up` had returned while up to an eighth of the nodes did not count for it, and the test killed the first 51 of 80 within 5 s | `dev up` waits for all, which took up to 2 s more. The race was not reproduced on purpose |
 | `TestGateway/SaturatedGatewayAnswersSlowDown` | Its last upload was refused, apparently behind the uploads whose connections it had just closed | It waits until the gateway has ended those, and still sends that upload once |
 
+`TestSnapshotIncludesTheWritesThatTheLogDropsDuringItsTransfer` sent a third snapshot once, under the race detector beside three other clusters, and took 72 s instead of 7. A new term would explain that. The cause is not established, and the test is unchanged.
+
 ## The wall time of the suite
 
 A model ran the real-process tests one by one, on 4 cores of a machine with a load average of 50 to 900.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
 
@@ -35,6 +36,14 @@ func needsNewVersion(source copySource, updateError error) bool {
 		(source.versionID == client.NullVersionID && errors.Is(updateError, client.ErrObjectNotFound))
 }
 
+// checkCurrentSource returns client.ErrVersionImmutable if current has replaced the version that source names.
+func checkCurrentSource(source copySource, current client.Object) error {
+	if source.versionID != "" && source.versionID != cmp.Or(current.VersionID, client.NullVersionID) {
+		return client.ErrVersionImmutable
+	}
+	return source.checkConditions(current)
+}
+
 // updateInPlace stores no piece.
 func (cluster *clusterBackend) updateInPlace(
 	request *request, source copySource, changes client.UpdateOptions,
@@ -64,8 +73,8 @@ func (cluster *clusterBackend) updateCurrentVersion(
 	case !changes.ReplaceMetadata:
 		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case source.conditions != readConditions{}:
-		if object, _, err = request.getClient().HeadVersion(request.ctx, source.bucket, source.key, source.versionID, 0); err == nil {
-			err = source.checkConditions(object)
+		if object, err = request.getClient().Head(request.ctx, source.bucket, source.key); err == nil {
+			err = checkCurrentSource(source, object)
 		}
 	default: // As the source of a copy, the object needs the permission to read.
 		_, err = request.getClient().Head(request.ctx, source.bucket, source.key)
