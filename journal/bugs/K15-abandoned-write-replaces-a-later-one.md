@@ -24,3 +24,5 @@ would tie a key's rate to its slowest writer. A close that reaches the gateway l
 8 near clients wrote continually took 8.0 s instead of 3.2 s. Those clients made 3,758 puts in 10 s, against 3,513.
 
 A deletion of a bucket has no request ID, so all deletions of one bucket within 10 s share the three refusals.
+
+The stale writers of `nimbara-lab faults` commit without the Go client, which would renew the deadline. One got this refusal in 1 of 60 seeds, and the check now counts it as retryable, as the client does.

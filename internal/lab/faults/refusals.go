@@ -18,7 +18,7 @@ import (
 // without the client's ErrUnavailable.
 var transientErrors = []error{
 	client.ErrUnavailable, client.ErrTooFewNodes, client.ErrTooFewPieces, objecterror.ErrTicketExpired,
-	context.DeadlineExceeded, io.ErrUnexpectedEOF,
+	objecterror.ErrApplyDeadlineExceeded, context.DeadlineExceeded, io.ErrUnexpectedEOF,
 }
 
 // isTransient reports whether a fault may cause err in a valid request. Any other error,
